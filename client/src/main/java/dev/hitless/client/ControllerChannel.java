@@ -32,8 +32,10 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,7 @@ final class ControllerChannel {
       Metadata.Key.of(DeadlineHeader.NAME, Metadata.ASCII_STRING_MARSHALLER);
 
   private static final Duration PING_LIMIT = Duration.ofSeconds(5);
+  private static final Duration REDIAL_PERIOD = Duration.ofSeconds(1);
   private static final int BULK_BYTES = 256 * 1024;
 
   private final URI address;
@@ -61,11 +64,19 @@ final class ControllerChannel {
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(
           2, new DefaultThreadFactory("hitless-link", true), NioIoHandler.newFactory());
-  private final ManagedChannel main;
+  private ManagedChannel main;
   // Large requests travel apart, so that neither pings nor small commits queue behind them.
-  private final ManagedChannel bulk;
+  private ManagedChannel bulk;
   private final ControllerHealth health = new ControllerHealth();
   private final ControllerClock clock = new ControllerClock();
+
+  /** The open calls on {@link #main} that may be sent again. */
+  private final Set<ClientCall<?, ?>> repeatable = new HashSet<>();
+
+  /** Those of them whose connection has left a ping unanswered. */
+  private final Set<ClientCall<?, ?>> stranded = new HashSet<>();
+
+  private long redialledNanos = System.nanoTime() - REDIAL_PERIOD.toNanos();
   private int unanswered;
   private boolean keepsRequestIds;
   private volatile boolean readsPackedCommits;
@@ -77,7 +88,7 @@ final class ControllerChannel {
     this.address = address;
     revocation = revocationCheck.add();
     Consumer<RevocationCheck.Certificate> onUnknown =
-        shown -> dispatcher.execute(() -> revocation.onShown(shown));
+        shown -> dispatcher.execute(() -> onShown(shown));
     withToken = new TokenCredentials(settings.token(), revocationCheck::allows, onUnknown);
     // Every ping notes its certificate, which may be one that another address has shown.
     withoutToken = new TokenCredentials(Optional.empty(), _ -> false, onUnknown);
@@ -90,6 +101,21 @@ final class ControllerChannel {
     ChannelCredentials credentials = credentials();
     main = channel(credentials);
     bulk = channel(credentials);
+  }
+
+  /** A connection keeps its certificate, and a new one may show the renewed one. */
+  private void onShown(RevocationCheck.Certificate certificate) {
+    revocation.onShown(certificate);
+    if (revocation.isRevoked()
+        && !main.isShutdown()
+        && System.nanoTime() - redialledNanos > REDIAL_PERIOD.toNanos()) {
+      redialledNanos = System.nanoTime();
+      // The same channels would resume their TLS sessions, and with those the certificate.
+      main.shutdown();
+      bulk.shutdown();
+      main = channel(credentials());
+      bulk = channel(credentials());
+    }
   }
 
   URI address() {
@@ -158,6 +184,9 @@ final class ControllerChannel {
       // After a restart, the next large request shouldn't wait for a handshake.
       bulk.getState(usesBulk && reply.answer().get().getReady());
       health.onPong(reply.answer().get().getReady());
+      // A new connection works, so a firewall may have forgotten theirs.
+      stranded.forEach(call -> call.cancel("its connection has stopped answering", null));
+      stranded.clear();
       return;
     }
     keepsRequestIds = false;
@@ -167,6 +196,7 @@ final class ControllerChannel {
     if (reply.status().getCode() == Status.Code.DEADLINE_EXCEEDED) {
       // A host that lost its power never closes the connection.
       main.enterIdle();
+      stranded.addAll(repeatable);
     }
   }
 
@@ -191,6 +221,7 @@ final class ControllerChannel {
         });
   }
 
+  @SuppressWarnings("ReferenceEquality") // It is one of two.
   private <R> void start(
       ManagedChannel channel,
       EncodedRequest<R> request,
@@ -204,6 +235,9 @@ final class ControllerChannel {
             CallOptions.DEFAULT
                 .withCallCredentials(callCredentials)
                 .withDeadlineAfter(limit.toNanos(), NANOSECONDS));
+    if (channel == main && mayBeGivenUp(request)) {
+      repeatable.add(call);
+    }
     var headers = new Metadata();
 
     request.requestId().ifPresent(id -> headers.put(REQUEST_ID, id));
@@ -224,13 +258,26 @@ final class ControllerChannel {
               dispatcher.execute(() -> authority.ifPresent(AuthorityFile::readAgain));
             }
             var reply = new Reply<>(Optional.ofNullable(answer), status, trailers);
-            dispatcher.execute(() -> onReply.accept(reply));
+            dispatcher.execute(
+                () -> {
+                  repeatable.remove(call);
+                  stranded.remove(call);
+                  onReply.accept(reply);
+                });
           }
         },
         headers);
     call.request(1);
     call.sendMessage(request.bytes());
     call.halfClose();
+  }
+
+  /** A commit's attempt has a limit of its own, and thousands must not come again after a stall. */
+  private boolean mayBeGivenUp(EncodedRequest<?> request) {
+    String commit = OperatorGrpc.getCommitMethod().getFullMethodName();
+    return !request.method().getFullMethodName().equals(commit)
+        && request.effect() != RetrySafety.UNREPEATABLE
+        && (request.effect() != RetrySafety.BY_REQUEST_ID || keepsRequestIds);
   }
 
   void close() {

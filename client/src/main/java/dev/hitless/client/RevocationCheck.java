@@ -61,13 +61,15 @@ final class RevocationCheck {
           .toList();
     }
 
-    /** An objection stands while the controller that made it is silent. */
+    /** An objection stands until its controller is ready, since one with an empty disk has none. */
     void onPingEnded(List<String> question, Optional<Pong> pong) {
       asked = question;
       isOutOfReach = pong.isEmpty();
       isReady = pong.filter(Pong::getReady).isPresent();
       if (pong.isPresent()) {
-        revoked.clear();
+        if (isReady) {
+          revoked.clear();
+        }
         question.stream()
             .filter(pong.get().getRevokedCertificatesList()::contains)
             .forEach(revoked::add);
@@ -82,8 +84,7 @@ final class RevocationCheck {
 
     /** Whether its certificate is refused, and not only yet to be asked about. */
     boolean isRevoked() {
-      return !mayHaveToken()
-          && addresses.stream().anyMatch(other -> other.objectsTo(shown.getLast()));
+      return !shown.isEmpty() && refuses(shown.getLast());
     }
 
     private boolean clears(Certificate certificate) {
@@ -121,6 +122,11 @@ final class RevocationCheck {
   /** Any thread. */
   boolean allows(Certificate certificate) {
     return allowed.contains(certificate);
+  }
+
+  private boolean refuses(Certificate certificate) {
+    return !allows(certificate)
+        && addresses.stream().anyMatch(other -> other.objectsTo(certificate));
   }
 
   private void judge() {

@@ -1,6 +1,7 @@
 package dev.hitless.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.hitless.protocol.Problems;
 import dev.hitless.wire.api.Notice;
@@ -63,6 +64,37 @@ class RepeatedChangeTest {
     controller.keepsRequestIds = true;
 
     assertThat(failureAfter(LOST, NOT_HELD.clone().setRequestId("r"))).contains(Reason.CONFLICT);
+  }
+
+  /** The first attempt and a ping are never answered, as if a firewall had forgotten them. */
+  @Test
+  void aCallOnAConnectionThatHasStoppedAnsweringIsSentAgain() {
+    controller.keepsRequestIds = true;
+    controller.onResume =
+        answer -> {
+          if (attempts.getAndIncrement() == 0) {
+            controller.pause();
+          } else {
+            answer.onNext(Notice.getDefaultInstance());
+            answer.onCompleted();
+          }
+        };
+    var settings =
+        new ClientSettings(List.of(controller.address("http")), Optional.empty(), Optional.empty());
+    try (var client = HitlessClient.connect(settings)) {
+      var answer =
+          client.call(
+              OperatorGrpc.getResumeClusterMethod(),
+              ResumeClusterRequest.getDefaultInstance(),
+              Duration.ofHours(1));
+      await().atMost(Duration.ofMinutes(1)).until(() -> controller.heldCalls() > 1);
+      controller.resume();
+
+      assertThat(answer).succeedsWithin(Duration.ofSeconds(50));
+    }
+    assertThat(controller.requestIds)
+        .hasSizeGreaterThan(1)
+        .containsOnly(controller.requestIds.element());
   }
 
   /** The attempts get these answers in turn, and any further one succeeds. */

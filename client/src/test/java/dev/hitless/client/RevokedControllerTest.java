@@ -7,6 +7,7 @@ import dev.hitless.trust.Authority;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.api.CommitRequest;
 import io.grpc.TlsServerCredentials;
+import io.grpc.util.AdvancedTlsX509KeyManager;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -69,6 +70,46 @@ class RevokedControllerTest {
     }
 
     assertThat(thief.received).isEmpty();
+  }
+
+  @Test
+  void aControllerThatComesBackWithAnEmptyDiskDoesNotClearIt() throws IOException {
+    revokeTheThief();
+    second.kill();
+    try (var client = HitlessClient.connect(settings())) {
+      await().atMost(PATIENCE).until(() -> client.describeControllers().join().contains("revoked"));
+      first.ready = false;
+      first.revoked = List.of();
+      first.behaviour = FakeController.HANG;
+      await()
+          .atMost(PATIENCE)
+          .until(() -> client.describeControllers().join().contains("it is starting"));
+
+      assertThat(client.commit(CHANGE, Duration.ofSeconds(1)).join())
+          .isInstanceOf(Outcome.Unknown.class);
+    }
+
+    assertThat(thief.authorization).isEmpty();
+  }
+
+  @Test
+  void aRunningClientReachesAControllerWhoseCertificateIsRenewedAndThenRevoked() throws Exception {
+    var keys = new AdvancedTlsX509KeyManager();
+    keys.updateIdentityCredentials(
+        folder.resolve("c3.pem").toFile(), folder.resolve("c3.key").toFile());
+    var renewed = new FakeController(TlsServerCredentials.newBuilder().keyManager(keys).build());
+    controllers.add(renewed);
+    try (var client = HitlessClient.connectToOne(settings(), renewed.address("https"))) {
+      assertThat(client.commit(CHANGE).join()).isInstanceOf(Outcome.Committed.class);
+      revokeTheThief();
+      await().atMost(PATIENCE).until(() -> client.describeControllers().join().contains("revoked"));
+
+      Authority.in(folder).issueController("c3", List.of());
+      keys.updateIdentityCredentials(
+          folder.resolve("c3.pem").toFile(), folder.resolve("c3.key").toFile());
+
+      assertThat(client.commit(CHANGE, PATIENCE).join()).isInstanceOf(Outcome.Committed.class);
+    }
   }
 
   @Test
