@@ -46,6 +46,12 @@ public enum Feature {
   /** A commit can edit items of a network file, and the ledger keeps each tenant's last file. */
   FILE_EDITS(FormatLevel.EIGHTH_RELEASE),
 
+  /** The ledger notes whether a tenant's rules are its file's, which outlasts its history. */
+  NOTED_FILE_RULES(FormatLevel.TENTH_RELEASE),
+
+  /** An edit in a confirm window reserves what that window's rollback then needs. */
+  RESERVING_EDITS(FormatLevel.TENTH_RELEASE),
+
   /** An attachment can name its interface by the id that a hypervisor gives it. */
   NAMED_INTERFACES(FormatLevel.EIGHTH_RELEASE),
 
@@ -87,6 +93,15 @@ public enum Feature {
 
   /** Every port notes its tenants, and serves no other whose attachment comes back. */
   NOTED_PORT_TENANTS(FormatLevel.SEVENTH_RELEASE),
+
+  /** Such an attachment is barred by itself, and the port goes on serving its other tenants. */
+  BARRED_TENANTS(FormatLevel.TENTH_RELEASE),
+
+  /** The ledger notes which additions of attachments a switch may have missed, and tells it. */
+  MISSED_TENURES(FormatLevel.TENTH_RELEASE),
+
+  /** A port that is bound by a name serves no other device that is put behind the same row. */
+  INTERFACE_DEVICES(FormatLevel.TENTH_RELEASE),
 
   /** A commit that waits for an attachment has only its holder's old versions drained. */
   NAMED_HOLDERS(FormatLevel.EIGHTH_RELEASE),

@@ -36,6 +36,7 @@ import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.ledger.Reinstatement;
 import dev.hitless.wire.ledger.RestoreRecord;
 import dev.hitless.wire.ledger.Retention;
+import dev.hitless.wire.ledger.Step;
 import dev.hitless.wire.ledger.StoredOwnership;
 import dev.hitless.wire.ledger.TenantRecord;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -338,7 +339,9 @@ public final class Ledger {
   private void trim(LedgerRecord record) {
     archive
         .trim(ledgerClock.ms(), retentionOf(record))
-        .forEach((id, expired) -> tenants.trimHistory(id, expired, retentionOf(record)));
+        .forEach(
+            (id, expired) ->
+                tenants.trimHistory(id, expired, retentionOf(record), ownership.level()));
   }
 
   static Retention retentionOf(LedgerRecord record) {
@@ -374,7 +377,7 @@ public final class Ledger {
       tenants.save(next);
     }
     if (record.hasCommit()) {
-      tenants.trimHistory(id, Version.NONE, retentionOf(envelope));
+      tenants.trimHistory(id, Version.NONE, retentionOf(envelope), ownership.level());
     }
     trim(envelope);
     return new Applied.Advanced(id, transition.outcomes());
@@ -402,7 +405,32 @@ public final class Ledger {
   boolean stops(Tenant tenant, Wave wave) {
     boolean wholePorts = has(Feature.WHOLE_PORTS);
     return obstacleTo(tenant, wave.result(), wave.touched(), wholePorts).isPresent()
-        || (wholePorts && stopsEarlierSteps(tenant, wave));
+        || (wholePorts && stopsEarlierSteps(tenant, wave))
+        || leavesItsRollbackNoRoom(tenant, wave);
+  }
+
+  private boolean leavesItsRollbackNoRoom(Tenant tenant, Wave wave) {
+    if (!wave.keepsWindow() || wave.steps().stream().noneMatch(Step::hasReserves)) {
+      return false;
+    }
+    Reserved reserved = tenant.forRollback().after(wave.steps());
+    return obstacleToReserving(tenant, wave.result(), reserved, reserved.slices().keySet())
+        .isPresent();
+  }
+
+  /** What keeps those switches from having room for that policy and for its rollback. */
+  public Optional<Blocker> obstacleToReserving(
+      Tenant tenant, Policy result, Reserved reserved, Collection<SwitchId> switches) {
+    var obstacles = new ArrayList<Blocker>();
+    for (SwitchId each : tenant.rollback().isEmpty() ? List.<SwitchId>of() : switches) {
+      SwitchTotals totals = tenants.on(each);
+      TableCounts kept = totals.reservations.roomKeptFrom(tenant);
+      totals
+          .tableUsage
+          .admitWithRollback(fabric().require(each), tenant, result, reserved.on(each), kept)
+          .ifPresent(obstacles::add);
+    }
+    return obstacles.stream().min(Comparator.comparing(Blocker::passing));
   }
 
   /** A later step may give up what one puts, and each still becomes a version. */

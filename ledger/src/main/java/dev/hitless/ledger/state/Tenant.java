@@ -10,7 +10,8 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
-import dev.hitless.protocol.PackedChanges;
+import dev.hitless.wire.agent.Mark;
+import dev.hitless.wire.agent.Tenure;
 import dev.hitless.wire.ledger.Commit;
 import dev.hitless.wire.ledger.ConfirmWindow;
 import dev.hitless.wire.ledger.FoundByWave;
@@ -59,6 +60,7 @@ public final class Tenant {
    */
   private @Nullable SortedSet<SwitchId> foundWrong;
 
+  private MissedTenures missedTenures = MissedTenures.NONE;
   private Stamps stamps = Stamps.UNSHARED;
   private SortedSet<SwitchId> untidy = Collections.emptySortedSet();
   private SortedMap<SwitchId, Pin> pins = Collections.emptySortedMap();
@@ -71,7 +73,10 @@ public final class Tenant {
   private String chargedTo = "";
   private boolean deleted;
   private @Nullable Rollback rollback;
-  private SortedMap<SwitchId, Slice> reserved = Collections.emptySortedMap();
+  private Reserved forRollback = Reserved.NOTHING;
+
+  /** The same, with what the edits of the open wave would add. */
+  private Reserved reserved = Reserved.NOTHING;
 
   Tenant(TenantId id, TenantNumber number) {
     this.id = id;
@@ -189,6 +194,15 @@ public final class Tenant {
         || (harmless.contains(id) ? continuesSeries(result) : lagging.contains(id));
   }
 
+  /** For every write to that switch: the {@link MissedTenures} of the attachments that it gets. */
+  public List<Tenure> missedTenuresOn(SwitchId id) {
+    return missedTenures.in(open == null ? committed() : open.result(), id);
+  }
+
+  Tenant notingMissedTenures(Wave wave, Commit record, Mark now) {
+    return changed(next -> next.missedTenures = missedTenures.after(wave, record, now));
+  }
+
   /** What its edges should stamp. */
   public Stamp stamp() {
     return stamps.of(version());
@@ -238,15 +252,20 @@ public final class Tenant {
   }
 
   /**
-   * What the unconfirmed commit took away, which is kept from other tenants for its rollback. It is
-   * not stored, since the history has it.
+   * What is kept from other tenants for its rollback, however its open wave ends. It is not stored,
+   * since the history has it.
    */
   public SortedMap<SwitchId, Slice> reserved() {
-    return reserved;
+    return reserved.slices();
+  }
+
+  /** What its rollback would put, as of the committed version. */
+  public Reserved forRollback() {
+    return forRollback;
   }
 
   Slice reservedOn(SwitchId switchId) {
-    return reserved.getOrDefault(switchId, Slice.EMPTY);
+    return reserved.on(switchId);
   }
 
   /** Those of its live versions and its open wave, and what its rollback would put back. */
@@ -395,6 +414,10 @@ public final class Tenant {
           next.inForceExact =
               (inForceExact || progress.getInForceExact()) && next.inForce.isBefore(version());
           next.collected = collected.max(new Version(progress.getCollected()));
+          next.missedTenures =
+              missedTenures.told(
+                  committed(),
+                  each -> next.inForce.equals(version()) && !next.leftovers.contains(each));
         });
   }
 
@@ -459,6 +482,7 @@ public final class Tenant {
     return changed(
         next -> {
           next.open = wave;
+          next.reserve(forRollback);
           next.asPinned = union(asPinned, sentNothing);
           next.harmless = frozen(stillHarmless);
           next.lagging = frozen(stillLagging);
@@ -520,8 +544,13 @@ public final class Tenant {
                   step.getConfirmWithinMs() == 0
                       ? null
                       : new Rollback(made, before, windows.apply(step));
-              next.reserved = next.reservedAfter(step, fabric);
             }
+            next.reserve(
+                next.rollback == null
+                    ? Reserved.NOTHING
+                    : step.getKeepsWindow()
+                        ? next.forRollback.after(List.of(step))
+                        : Reserved.openedBy(step, fabric));
             before = made;
           }
           next.deleted = isDeletedAfter(wave);
@@ -536,22 +565,22 @@ public final class Tenant {
         && step.getProvenance().getSourceBytes().isEmpty();
   }
 
-  /** As it was before it was stored, given the step that awaits confirmation. */
-  Tenant reserving(Step latest, Fabric fabric) {
-    return changed(next -> next.reserved = reservedAfter(latest, fabric));
+  /** As it was before it was stored, given the step that awaits confirmation and all since. */
+  Tenant reserving(List<Step> steps, Fabric fabric) {
+    return rollback == null
+        ? this
+        : changed(
+            next ->
+                next.reserve(
+                    Reserved.openedBy(steps.getFirst(), fabric)
+                        .after(steps.subList(1, steps.size()))));
   }
 
-  private SortedMap<SwitchId, Slice> reservedAfter(Step latest, Fabric fabric) {
-    var deleted = new TreeMap<SwitchId, Slice>();
-    if (rollback != null) {
-      PackedChanges.unpack(
-              latest.hasKeptForRollback() ? latest.getKeptForRollback() : latest.getDifference(),
-              fabric)
-          .edits()
-          .forEach((on, edit) -> deleted.put(on, edit.delete()));
-      deleted.values().removeIf(Slice::isEmpty);
-    }
-    return frozen(deleted);
+  /** Only for a fresh copy, which has its rollback and its open wave. */
+  private void reserve(Reserved committed) {
+    forRollback = committed;
+    reserved =
+        open == null || rollback == null ? committed : committed.or(committed.after(open.steps()));
   }
 
   /** One whose first wave fails is like a deleted one, so that it doesn't count for its token. */
@@ -584,6 +613,7 @@ public final class Tenant {
     return changed(
         next -> {
           next.open = null;
+          next.reserve(forRollback);
           next.foundWrong = null;
           next.leftovers = without(leftovers, unspoilt::contains);
           next.lagging = without(lagging, mayHoldIt::contains);
@@ -632,7 +662,7 @@ public final class Tenant {
     return changed(
         next -> {
           next.rollback = null;
-          next.reserved = Collections.emptySortedMap();
+          next.reserve(Reserved.NOTHING);
         });
   }
 
@@ -689,6 +719,7 @@ public final class Tenant {
     harmless.forEach(each -> stored.addHarmless(each.value()));
     lagging.forEach(each -> stored.addLagging(each.value()));
     asPinned.forEach(each -> stored.addAsPinned(each.value()));
+    stored.addAllMissedTenures(missedTenures.all());
     if (foundWrong != null) {
       stored.setFound(
           FoundByWave.newBuilder().addAllWrong(foundWrong.stream().map(SwitchId::value).toList()));
@@ -734,6 +765,7 @@ public final class Tenant {
     tenant.harmless = frozen(idsOf(stored.getHarmlessList()));
     tenant.lagging = frozen(idsOf(stored.getLaggingList()));
     tenant.asPinned = frozen(idsOf(stored.getAsPinnedList()));
+    tenant.missedTenures = new MissedTenures(stored.getMissedTenuresList());
     tenant.foundWrong = stored.hasFound() ? frozen(idsOf(stored.getFound().getWrongList())) : null;
     tenant.stamps =
         Stamps.of(
@@ -782,6 +814,7 @@ public final class Tenant {
     next.lagging = lagging;
     next.foundWrong = foundWrong;
     next.asPinned = asPinned;
+    next.missedTenures = missedTenures;
     next.stamps = stamps;
     next.untidy = untidy;
     next.pins = pins;
@@ -794,6 +827,7 @@ public final class Tenant {
     next.chargedTo = chargedTo;
     next.deleted = deleted;
     next.rollback = rollback;
+    next.forRollback = forRollback;
     next.reserved = reserved;
     change.accept(next);
     if (!next.blocking.isEmpty()) {

@@ -6,8 +6,10 @@ import dev.hitless.network.compile.Compiler;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.NetworkException;
 import dev.hitless.network.source.NetworkReader;
+import dev.hitless.policy.Change;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Keeps the TCP connections that were opened before their tenant was tracked, under rules that name
@@ -15,7 +17,7 @@ import java.util.Set;
  * revive a connection to a server on such a port whose rule has gone, so it is done only as long as
  * the rules about those ports stay as they were. See journal/bugs/tracking-cut-connections.md.
  */
-final class EarlierConnections {
+public final class EarlierConnections {
   private EarlierConnections() {}
 
   /** The network as it is to be compiled for that tenant. */
@@ -30,6 +32,24 @@ final class EarlierConnections {
             && Blocks.of(tenant.policy()).editsSince(tenant.compiled()).edits().isEmpty()
             && allowsTheSameAs(tenant.file(), network);
     return mayLearn ? network.learningOpenConnections() : network;
+  }
+
+  /**
+   * The whole policy of a rollback. The versions since may have allowed a connection that its
+   * learning would revive, so it learns only if its file would, were that applied now.
+   */
+  public static Change inRollback(Change policy, String file, Supplier<TenantState> present) {
+    return !Compiler.learnsOpenConnections(policy) || mayLearn(file, present.get())
+        ? policy
+        : Compiler.withoutLearning(policy);
+  }
+
+  private static boolean mayLearn(String file, TenantState present) {
+    try {
+      return keptBy(NetworkReader.readStored("that file", file), present).learnsOpenConnections();
+    } catch (NetworkException _) {
+      return false;
+    }
   }
 
   private static boolean allowsTheSameAs(String lastFile, Network network) {
