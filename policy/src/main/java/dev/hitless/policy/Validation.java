@@ -34,6 +34,12 @@ public final class Validation {
    */
   public static Change difference(Fabric fabric, Policy before, Change change) {
     Change difference = differenceOfReturn(fabric, before, change);
+    if (difference.entryCount() > Change.MAX_ENTRIES
+        && difference.edits().values().stream().anyMatch(edit -> !edit.put().isEmpty())) {
+      throw new InvalidPolicyException(
+          "this change adds and removes %,d rules and attachments, and the limit is %,d. Split it"
+              .formatted(difference.entryCount(), Change.MAX_ENTRIES));
+    }
     requireFewWideFlows(before, difference);
     return difference;
   }
@@ -51,13 +57,7 @@ public final class Validation {
                 fabric.require(id);
               }
             });
-    Change difference = before.differenceMadeBy(fabric.labels().applyTo(change));
-    if (difference.entryCount() > Change.MAX_ENTRIES) {
-      throw new InvalidPolicyException(
-          "this change adds and removes %,d rules and attachments, and the limit is %,d. Split it"
-              .formatted(difference.entryCount(), Change.MAX_ENTRIES));
-    }
-    return difference;
+    return before.differenceMadeBy(fabric.labels().applyTo(change));
   }
 
   /** One rule can make 900 flow entries, so they are counted before any is made. */

@@ -103,6 +103,9 @@ public enum Feature {
    */
   ONLY_KNOWN_OPENERS(FormatLevel.SEVENTH_RELEASE),
 
+  /** A step that is too large for a record is compressed, so the largest tenant fits in one. */
+  COMPRESSED_STEPS(FormatLevel.TENTH_RELEASE),
+
   /** An ICMP error is related only if its attachment may send as its connection's end. */
   OWN_ERRORS(FormatLevel.NINTH_RELEASE),
 

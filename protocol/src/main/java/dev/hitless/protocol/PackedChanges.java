@@ -1,6 +1,7 @@
 package dev.hitless.protocol;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Edit;
@@ -10,12 +11,21 @@ import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.ledger.PackedChange;
 import dev.hitless.wire.ledger.PackedEdit;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.TreeMap;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterInputStream;
+import java.util.zip.Inflater;
+import java.util.zip.InflaterInputStream;
 
 /** Changes and slices in the compact form that the ledger and the internal streams carry. */
 public final class PackedChanges {
   /** A record, and a message between controllers, has 64 MiB for a change and all beside it. */
   public static final int MAX_BYTES = 56 << 20;
+
+  private static final int BUFFER_BYTES = 8 << 10;
 
   private PackedChanges() {}
 
@@ -26,6 +36,55 @@ public final class PackedChanges {
     PackedChange packed = pack(change);
     requireWithinLimit(packed.getSerializedSize());
     return packed;
+  }
+
+  /**
+   * The same for a change that its caller can't split. If need be, it is compressed.
+   *
+   * @param beside the bytes that go in its record too
+   */
+  public static PackedChange packOrCompress(Change change, int beside) {
+    if (change.byteCount() + beside <= MAX_BYTES) {
+      PackedChange plain = pack(change);
+      if (plain.getSerializedSize() + beside <= MAX_BYTES) {
+        return plain;
+      }
+    }
+    var packed = PackedChange.newBuilder().setReplace(change.replace());
+    long bytes = beside;
+    for (var each : change.edits().entrySet()) {
+      PackedEdit edit =
+          PackedEdit.newBuilder()
+              .setSwitch(each.getKey().value())
+              .setDelete(compressed(each.getValue().delete()))
+              .setPut(compressed(each.getValue().put()))
+              .setCompressed(true)
+              .build();
+      packed.addEdits(edit);
+      bytes += CodedOutputStream.computeMessageSize(PackedChange.EDITS_FIELD_NUMBER, edit);
+    }
+    requireWithinLimit(bytes);
+    return packed.build();
+  }
+
+  private static ByteString compressed(Slice slice) {
+    try (var deflater = new Deflater(Deflater.BEST_SPEED)) {
+      return readAll(new DeflaterInputStream(pack(slice).newInput(), deflater, BUFFER_BYTES));
+    }
+  }
+
+  private static ByteString expanded(ByteString bytes) {
+    try (var inflater = new Inflater()) {
+      return readAll(new InflaterInputStream(bytes.newInput(), inflater, BUFFER_BYTES));
+    }
+  }
+
+  private static ByteString readAll(InputStream inMemory) {
+    try (inMemory) {
+      return UnsafeByteOperations.unsafeWrap(inMemory.readAllBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public static void requireWithinLimit(long bytes) {
@@ -61,7 +120,9 @@ public final class PackedChanges {
       var id = new SwitchId(edit.getSwitch());
       edits.put(
           fabric.find(id).map(Fabric.Switch::id).orElse(id),
-          new Edit(unpack(edit.getDelete()), unpack(edit.getPut())));
+          edit.getCompressed()
+              ? new Edit(unpack(expanded(edit.getDelete())), unpack(expanded(edit.getPut())))
+              : new Edit(unpack(edit.getDelete()), unpack(edit.getPut())));
     }
     return new Change(edits, packed.getReplace());
   }

@@ -3,7 +3,9 @@ package dev.hitless.network.apply;
 import dev.hitless.network.compile.EditCompiler;
 import dev.hitless.network.compile.PathLimits;
 import dev.hitless.network.source.EditableFile;
+import dev.hitless.network.source.Effort;
 import dev.hitless.network.source.FileEdit;
+import dev.hitless.network.source.Growth;
 import dev.hitless.network.source.NetworkException;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.network.source.NetworkText;
@@ -42,7 +44,9 @@ public record EditCommit(Change change, EditableFile file, List<String> warnings
       boolean isCompiled,
       Supplier<TenantState> tenant) {
     NetworkText text = file.text().after(edit);
-    if (text.length() > Math.max(NetworkReader.LONGEST_FILE, file.text().length())) {
+    if (text.length() > Math.max(NetworkReader.LONGEST_FILE, file.text().length())
+        && Effort.growth() != Growth.NONE
+        && text.length() > Effort.growth().stretch(NetworkReader.LONGEST_FILE)) {
       throw new SourceLocation(FILE, 1)
           .error(
               "the file would have more than %,d characters. Split the tenant",

@@ -263,6 +263,7 @@ final class GroupRules {
   private void groupSources(Part part, int stage, int nextStage) {
     byPort.forEach(
         (port, endpoints) -> {
+          var lookup = new Lookup(Lookup.Kind.SOURCE_GROUPS, regions.version(), stage, port);
           BitSet held = heldBy(endpoints);
           var table = new PrefixTable<Action>();
           within(endpoints).stream()
@@ -279,10 +280,7 @@ final class GroupRules {
                   action -> action,
                   Action.DROP,
                   (source, action) ->
-                      put(
-                          Priorities.SOURCE_GROUPS + source.length(),
-                          at(stage, between(port, source, Prefix.ANY)),
-                          action));
+                      put(lookup.entry(source, action)));
         });
   }
 
@@ -301,6 +299,7 @@ final class GroupRules {
       return;
     }
     int stage = clausesStageOf(part) - 1;
+    var lookup = new Lookup(Lookup.Kind.TARGET_GROUPS, regions.version(), stage, ANY);
     effort.spend(regions.count());
     part.targets()
         .table()
@@ -308,10 +307,7 @@ final class GroupRules {
             needed::and,
             Action.DROP,
             (target, groups) ->
-                put(
-                    Priorities.DESTINATION_GROUPS + target.length(),
-                    at(stage, between(ANY, Prefix.ANY, target)),
-                    new NextStage(stage + 1, KEEP, groups)));
+                put(lookup.entry(target, new NextStage(stage + 1, KEEP, groups))));
   }
 
   /**
@@ -436,10 +432,7 @@ final class GroupRules {
         .joinHalves(whole -> !regions.isAnEndpoints(whole))
         .forEach(
             (target, action) ->
-                put(
-                    allowedPriority(target),
-                    at(StagePlan.LAST_STAGE, between(ANY, Prefix.ANY, target)),
-                    action));
+                put(Lookup.ofWaysOn(regions.version()).entry(target, action)));
     for (Endpoint each : senders) {
       int region = regions.of(each.address());
       if (onBothSides.get(region) && targets.get(region)) {
@@ -465,11 +458,11 @@ final class GroupRules {
     }
   }
 
-  private static int allowedPriority(Prefix target) {
+  static int allowedPriority(Prefix target) {
     return Priorities.ALLOWED + 3 * target.length();
   }
 
-  private static Match between(int port, Prefix source, Prefix target) {
+  static Match between(int port, Prefix source, Prefix target) {
     return new Match(port, source, target, ANY, ANY, ANY, ANY);
   }
 
@@ -478,7 +471,10 @@ final class GroupRules {
   }
 
   private void put(int priority, Match match, Action action) {
-    policy.put(
-        senders.getFirst().switchId(), new Rule(priority, match.in(regions.version()), action));
+    put(new Rule(priority, match.in(regions.version()), action));
+  }
+
+  private void put(Rule rule) {
+    policy.put(senders.getFirst().switchId(), rule);
   }
 }

@@ -31,6 +31,10 @@ import java.util.stream.Stream;
  * journal/bugs/connection-outlived-its-rule.md.
  */
 final class TurningRules {
+  // The priorities of the rules that end the two stages of requests.
+  static final int NAMED_REQUESTS_PASS = Priorities.UNDECIDED - 1;
+  static final int OPEN_REQUESTS_PASS = Priorities.DESTINATION_GROUPS - 2;
+
   private static final Match MISTAKEN =
       Match.of(List.of(Condition.of(MatchField.REPLY, 1), Condition.of(MatchField.RELATED, 0)));
   private static final Match TCP_REQUEST =
@@ -140,7 +144,7 @@ final class TurningRules {
    */
   private void addNamedRequests() {
     put(Priorities.UNDECIDED, stageOfRequests, MISTAKEN, TURN);
-    put(Priorities.UNDECIDED - 1, stageOfRequests, Match.ALL, PASS);
+    put(NAMED_REQUESTS_PASS, stageOfRequests, Match.ALL, PASS);
     requests.stream()
         .filter(Step::namesServer)
         .map(step -> step.clause().service())
@@ -163,7 +167,7 @@ final class TurningRules {
    */
   private void addOpenRequests(BitSet targets) {
     int stage = stageOfOpenRequests;
-    put(Priorities.DESTINATION_GROUPS - 2, stage, Match.ALL, PASS);
+    put(OPEN_REQUESTS_PASS, stage, Match.ALL, PASS);
     Match opening = mistaken(Match.TCP).and(List.of(Condition.of(MatchField.OPENS_CONNECTION, 1)));
     put(Priorities.UNDECIDED + 1, stage, opening, TURN);
     if (network.learnsOpenConnections()) {

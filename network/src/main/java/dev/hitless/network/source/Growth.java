@@ -28,6 +28,11 @@ public enum Growth {
     return limit > Long.MAX_VALUE / percent ? Long.MAX_VALUE : limit * percent / 100;
   }
 
+  /** Whether it leaves each machine that stays where it is, and gives none more access by a rule. */
+  public boolean onlyTakesAway() {
+    return this == NONE || this == DENIALS;
+  }
+
   public Growth and(Growth other) {
     return compareTo(other) < 0 ? other : this;
   }

@@ -134,7 +134,7 @@ public final class NetworkText {
     return names.map(FlowStyle::ofText).collect(Collectors.joining(", ", "[", "]"));
   }
 
-  private Optional<Part> part(String key) {
+  Optional<Part> part(String key) {
     return parts.stream().filter(each -> each.key().equals(key)).findFirst();
   }
 
