@@ -64,8 +64,9 @@ public record EditCommit(Change change, EditableFile file, List<String> warnings
     }
     String source = text.text();
     EditableFile.Read read = EditableFile.readEdited(FILE, text, edit);
+    TenantState state = tenant.get();
     FileCommit whole =
-        FileCommit.keepingBlocks(source, read.network(), fabric, limits, tenant.get(), policy);
+        FileCommit.keepingBlocks(source, read.network(), fabric, limits, state, state);
     return new EditCommit(
         EndedLeases.allOf(policy).addTo(whole.policy()), read.file(), whole.warnings());
   }
