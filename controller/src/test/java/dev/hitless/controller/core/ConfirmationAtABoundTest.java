@@ -15,19 +15,7 @@ import org.junit.jupiter.api.Test;
 class ConfirmationAtABoundTest extends ThreeSwitches {
   @Override
   CoreSettings coreSettings() {
-    CoreSettings usual = CoreSettings.DEFAULT;
-    return new CoreSettings(
-        usual.shardCount(),
-        usual.silenceMs(),
-        usual.graceMs(),
-        usual.repairEntriesPerSecond(),
-        usual.refillEntriesPerSecond(),
-        usual.queuedCalls(),
-        usual.fewEdges(),
-        usual.window(),
-        usual.retention().toBuilder().setTokenBytes(1).setCommitIdBytes(1).build(),
-        usual.restoreMargin(),
-        usual.inlineSteps());
+    return retaining(limits -> limits.setTokenBytes(1).setCommitIdBytes(1));
   }
 
   @Test

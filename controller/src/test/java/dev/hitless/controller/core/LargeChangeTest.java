@@ -10,6 +10,8 @@ import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
+import dev.hitless.protocol.PackedChanges;
+import dev.hitless.policy.Policy;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Prefix;
@@ -32,6 +34,7 @@ import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -169,6 +172,26 @@ class LargeChangeTest {
     Answer answer = bench.await(submit(Bench.commitOf(ACME, "wide", wide, Stage.COMMITTED)));
 
     assertThat(answer.getRefused().getMessage()).contains("2699000", "Split the tenant");
+  }
+
+  @Test
+  void aTenantThatOutgrewARecordIsDeletedAndBroughtBack() {
+    putFabric(fabric(false, Integer.MAX_VALUE));
+    int part = PackedChanges.MAX_BYTES / Slice.ENTRY_BYTES / 3 + 1;
+    for (int first = 0; first < 3 * part; first += part) {
+      bench.await(submit(packedDrops(first, part)));
+    }
+    Policy whole = bench.ledger().tenantOrUnborn(ACME).committed();
+
+    for (int version : List.of(0, whole.version().value())) {
+      Call.Builder back = Bench.commitOf(ACME, "to " + version, Change.NOTHING, Stage.COLLECTED);
+      back.setRollbackTo(version).getProvenanceBuilder().setDeletes(version == 0);
+      Answer answer = bench.await(submit(back.setTimeoutMs(60_000)));
+
+      assertThat(answer.hasCommitted()).as(answer::toString).isTrue();
+      Policy now = bench.ledger().tenantOrUnborn(ACME).committed();
+      assertThat(now.switchesThatDifferFrom(version == 0 ? Policy.NONE : whole)).isEmpty();
+    }
   }
 
   @Test

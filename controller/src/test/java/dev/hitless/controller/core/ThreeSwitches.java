@@ -23,6 +23,8 @@ import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
+import dev.hitless.wire.ledger.Retention;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -65,6 +67,22 @@ abstract class ThreeSwitches {
 
   CoreSettings coreSettings() {
     return CoreSettings.DEFAULT;
+  }
+
+  static CoreSettings retaining(UnaryOperator<Retention.Builder> limits) {
+    CoreSettings usual = CoreSettings.DEFAULT;
+    return new CoreSettings(
+        usual.shardCount(),
+        usual.silenceMs(),
+        usual.graceMs(),
+        usual.repairEntriesPerSecond(),
+        usual.refillEntriesPerSecond(),
+        usual.queuedCalls(),
+        usual.fewEdges(),
+        usual.window(),
+        limits.apply(usual.retention().toBuilder()).build(),
+        usual.restoreMargin(),
+        usual.inlineSteps());
   }
 
   static Rule rule(int priority) {

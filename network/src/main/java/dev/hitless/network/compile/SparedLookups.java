@@ -8,6 +8,7 @@ import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.SwitchId;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,13 +82,20 @@ final class SparedLookups {
       Optional<Prefix> way =
           longestAround(region, next.keySet())
               .filter(entry -> !addresses.contains(entry) || holder.equals(Optional.of(entry)));
-      if (way.isPresent()
-          && !actionFor(region, kept).equals(way.map(next::get))
-          && (addresses.contains(region) || !leadsNowhere(region, kept))) {
+      // A longer entry would outrank the one that keeps a gateway's own packets from it.
+      boolean serves =
+          actionFor(region, kept).equals(way.map(next::get))
+              && (longestAround(region, kept.keySet()).equals(way) || !isOfAGatewayHere(way));
+      if (way.isPresent() && !serves && (addresses.contains(region) || !leadsNowhere(region, kept))) {
         return next;
       }
     }
     return kept;
+  }
+
+  private boolean isOfAGatewayHere(Optional<Prefix> entry) {
+    return entry.isPresent()
+        && admittedByPort.values().stream().anyMatch(own -> own.contains(entry.get()));
   }
 
   private static boolean delivers(Action action) {
@@ -136,34 +144,33 @@ final class SparedLookups {
         : one.equals(other);
   }
 
-  /**
-   * The regions in which the two may differ, each before those inside it. A region is a prefix that
-   * either has or that is named, less those inside it, if any address is left.
-   */
+  /** Prefixes that make up all in which the two may differ, and that no entry or name divides. */
   private static List<Prefix> regionsThatDiffer(
       NavigableMap<Prefix, Action> one,
       NavigableMap<Prefix, Action> other,
       List<NavigableSet<Prefix>> named) {
-    var regions = new TreeSet<Prefix>();
-    List<Prefix> differing =
-        Stream.concat(one.keySet().stream(), other.keySet().stream())
-            .filter(prefix -> !Objects.equals(one.get(prefix), other.get(prefix)))
-            .sorted()
-            .toList();
-    for (Prefix outer : differing) {
-      if (regions.add(outer)) {
-        Stream.concat(Stream.of(one.navigableKeySet(), other.navigableKeySet()), named.stream())
-            .forEach(prefixes -> regions.addAll(inside(prefixes, outer)));
-      }
-    }
-    return regions.stream().filter(each -> !isFilledBy(regions, each)).toList();
+    var dividing = new ArrayList<>(named);
+    dividing.addAll(List.of(one.navigableKeySet(), other.navigableKeySet()));
+    var regions = new ArrayList<Prefix>();
+    Stream.concat(one.keySet().stream(), other.keySet().stream())
+        .filter(prefix -> !Objects.equals(one.get(prefix), other.get(prefix)))
+        .sorted()
+        .forEach(
+            prefix -> {
+              if (regions.isEmpty() || regions.getLast().last().compareTo(prefix.last()) < 0) {
+                divide(prefix, dividing, regions);
+              }
+            });
+    return regions;
   }
 
-  private static boolean isFilledBy(NavigableSet<Prefix> others, Prefix prefix) {
-    return !inside(others, prefix).isEmpty()
-        && Stream.of(prefix.first(), prefix.last())
-            .map(end -> end.withLength(prefix.length() + 1))
-            .allMatch(half -> others.contains(half) || isFilledBy(others, half));
+  private static void divide(Prefix prefix, List<NavigableSet<Prefix>> by, List<Prefix> regions) {
+    if (by.stream().allMatch(prefixes -> inside(prefixes, prefix).isEmpty())) {
+      regions.add(prefix);
+    } else {
+      divide(prefix.first().withLength(prefix.length() + 1), by, regions);
+      divide(prefix.last().withLength(prefix.length() + 1), by, regions);
+    }
   }
 
   private static NavigableSet<Prefix> inside(NavigableSet<Prefix> prefixes, Prefix outer) {

@@ -100,7 +100,7 @@ final class StagedRules {
         .contains(passing(TurningRules.OPEN_REQUESTS_PASS, version, stage));
   }
 
-  /** They have their own stage while a rule names a server's port. ICMP errors don't go there. */
+  /** They have their own stage while a rule names a server's port. */
   private void setOpenRequestsApart(IpVersion version) {
     var stage = new Stage(version, STAGE_OF_REQUESTS);
     var apart = new Stage(version, STAGE_OF_REQUESTS - 1);
@@ -124,7 +124,6 @@ final class StagedRules {
           rule ->
               rule.match().version() == version
                       && rule.action().equals(onTo(stage.number()))
-                      && rule.match().valueOf(MatchField.RELATED) != 1
                   ? new Rule(rule.priority(), rule.match(), onTo(apart.number()))
                   : rule);
     }

@@ -23,6 +23,9 @@ record Piece(
     boolean setsDefault,
     boolean usesDefault) {
 
+  /** YAML takes a longer one only after a question mark. */
+  private static final int LONGEST_PLAIN_KEY = 1_000;
+
   /** Who wrote an item last. A comment at the end of its line says so. */
   enum Author {
     FILE(""),
@@ -80,7 +83,9 @@ record Piece(
 
   /** An item on one line, given its value in {@link FlowStyle}. */
   static String line(Section section, String indentation, String name, String value, Author by) {
-    String start = section == Section.RULES ? "- " : FlowStyle.ofText(name) + ": ";
+    String key = FlowStyle.ofText(name);
+    key = key.length() > LONGEST_PLAIN_KEY ? "? " + key + "\n" + indentation : key;
+    String start = section == Section.RULES ? "- " : key + ": ";
     return indentation + start + value + by.comment + "\n";
   }
 

@@ -7,7 +7,6 @@ import dev.hitless.network.source.Effort;
 import dev.hitless.network.source.FileEdit;
 import dev.hitless.network.source.Growth;
 import dev.hitless.network.source.Growths;
-import dev.hitless.network.source.NetworkException;
 import dev.hitless.policy.Change;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.peer.Call;
@@ -39,6 +38,13 @@ public final class Leeway {
     return call.toBuilder().setCompile(call.getCompile().toBuilder().setSpares(true)).build();
   }
 
+  /** Whether {@link #sparing} would make a difference to it. */
+  public static boolean mayYetSpare(Call call, TenantFiles files) {
+    return call.hasCompile()
+        && !call.getCompile().getSpares()
+        && growthOf(call, files).onlyTakesAway();
+  }
+
   /** What a call with a file or an edit adds to the present file. */
   public static Growth growthOf(Call call, TenantFiles files) {
     Compile how = call.getCompile();
@@ -55,7 +61,8 @@ public final class Leeway {
                 ? Growth.MOVES
                 : Growths.ofFile(call.getProvenance().getSource(), files.state().file());
           });
-    } catch (NetworkException _) {
+    } catch (RuntimeException _) {
+      // Whatever is wrong with it is for the compiler to say.
       return Growth.ANY;
     }
   }

@@ -10,6 +10,7 @@ import dev.hitless.network.apply.KeptCovers;
 import dev.hitless.network.apply.OverwriteException;
 import dev.hitless.network.apply.TenantState;
 import dev.hitless.network.compile.PathLimits;
+import dev.hitless.network.source.Effort;
 import dev.hitless.network.source.KeptEdits;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.NetworkException;
@@ -52,7 +53,7 @@ public final class RollbackCompiler {
     }
     return NetworkCompiler.refusing(
         isAutomatic(call) ? "" : "To go back all the same, " + NetworkCompiler.OVERWRITE,
-        () -> new RollbackCompiler(call, level, files, target).compile(plain));
+        () -> Effort.onStoredFiles(() -> new RollbackCompiler(call, level, files, target).compile(plain)));
   }
 
   private static boolean isAutomatic(Call call) {

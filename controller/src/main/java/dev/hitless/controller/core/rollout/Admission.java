@@ -9,6 +9,7 @@ import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.NeededSwitches;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
+import dev.hitless.network.source.Growth;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Edit;
@@ -25,6 +26,7 @@ import dev.hitless.policy.WorkBudget;
 import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.SliceWrites;
 import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.ledger.Retention;
 import dev.hitless.wire.peer.Call;
 import java.util.BitSet;
 import java.util.Collection;
@@ -91,9 +93,13 @@ final class Admission {
 
   private Judgement judge(
       PendingCommit pendingCommit, Tenant tenant, ResolvedChange.Edits edits, WorkBudget budget) {
+    ChangeResolver resolver = pendingCommit.changeResolver();
     Optional<Blocker> obstacle =
-        obstacleToEdits(pendingCommit.call(), tenant, edits)
+        obstacleToEdits(pendingCommit.call(), tenant, edits, resolver.growthOf(edits))
             .map(each -> asMetBy(pendingCommit, tenant, each));
+    if (seeksRelief(obstacle, pendingCommit.call(), tenant, edits, resolver)) {
+      return new Pending();
+    }
     // Room is no use to a change that has to wait for a switch, so none is asked or held for it.
     Optional<Stop> stop =
         obstacle
@@ -134,8 +140,32 @@ final class Admission {
     return !obstacle.passing() && obstacle.refusal().getReason() == Refusal.Reason.TABLE_FULL;
   }
 
-  /** On the switches, or else in its token's bounds. A lasting one is preferred. */
-  Optional<Blocker> obstacleToEdits(Call call, Tenant tenant, ResolvedChange.Edits edits) {
+  /** Whether that obstacle has sent the draft to a worker for a second look. */
+  boolean seeksRelief(
+      Optional<Blocker> obstacle,
+      Call call,
+      Tenant tenant,
+      ResolvedChange.Edits edits,
+      ChangeResolver resolver) {
+    return obstacle.filter(it -> Relief.mayLift(it, call)).isPresent()
+        && resolver.seeksRelief(
+            tenant,
+            edits,
+            () ->
+                obstacleToEdits(call, tenant, edits, Relief.onlyOfTables(coreSettings.retention()))
+                    .isPresent());
+  }
+
+  /** On the switches, or else in the bounds for that growth. A lasting one is preferred. */
+  Optional<Blocker> obstacleToEdits(
+      Call call, Tenant tenant, ResolvedChange.Edits edits, Growth growth) {
+    Retention limits = Relief.stretch(coreSettings.retention(), growth);
+    return obstacleOfIds(call, tenant, limits)
+        .or(() -> obstacleToEdits(call, tenant, edits, limits));
+  }
+
+  private Optional<Blocker> obstacleToEdits(
+      Call call, Tenant tenant, ResolvedChange.Edits edits, Retention limits) {
     Ledger ledger = replica.ledger();
     Set<SwitchId> switches = edits.difference().edits().keySet();
     Optional<Blocker> shared =
@@ -153,7 +183,7 @@ final class Admission {
                         edits.result(),
                         switches,
                         call.getProvenance().getDeletes(),
-                        coreSettings.retention())
+                        limits)
                     .filter(bound -> shared.isEmpty() || !bound.passing()))
         .or(() -> shared);
   }
@@ -248,9 +278,13 @@ final class Admission {
                       + " baseVersion, or run: hitless confirm %s")
                   .formatted(tenant.version(), tenant.id())));
     }
+    return Optional.empty();
+  }
+
+  private Optional<Blocker> obstacleOfIds(Call call, Tenant tenant, Retention limits) {
     return isConfirmation(call, tenant)
         ? Optional.empty()
-        : RequestIdQuota.of(replica.ledger(), coreSettings)
+        : new RequestIdQuota(replica.ledger().archive(), limits)
             .obstacleToCommit(tenant, call.getRequestId());
   }
 

@@ -14,6 +14,7 @@ import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.network.source.Effort;
+import dev.hitless.network.source.Growth;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.WorkBudget;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,7 @@ final class ChangeResolver {
   private final Runnable onNews;
   private final Supplier<List<ChangeResolver>> followers;
   private @Nullable ResolvedChange draft;
+  private @Nullable Relief relief;
   private boolean working;
   private OptionalLong begunMs = OptionalLong.empty();
   private long workedMs;
@@ -186,6 +189,37 @@ final class ChangeResolver {
     return !dead.isEmpty();
   }
 
+  /** What that draft adds to its tenant. It is anything until a limit has made that matter. */
+  Growth growthOf(ResolvedChange.Edits edits) {
+    return reliefOf(edits).map(Relief::growth).orElse(Growth.ANY);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private Optional<Relief> reliefOf(ResolvedChange.Edits edits) {
+    return Optional.ofNullable(relief).filter(it -> it.edits().difference() == edits.difference());
+  }
+
+  /** Has a worker find the {@link Relief} for that draft, unless it has had its one look. */
+  boolean seeksRelief(Tenant tenant, ResolvedChange.Edits edits, BooleanSupplier lacksRoom) {
+    if (reliefOf(edits).isPresent() || !isWorthAJob(edits.basis(), tenant)) {
+      return false;
+    }
+    Call asked = call;
+    boolean isShort = lacksRoom.getAsBoolean();
+    Archive archive = replica.ledger().archive();
+    ParsedFiles parsedFiles = replica.parsedFiles();
+    Supplier<Relief> work = () -> Relief.of(asked, edits, isShort, tenant, archive, parsedFiles);
+    submit(
+        tenant,
+        work,
+        () -> Effort.within(BRIEF_STEPS, work),
+        found -> {
+          relief = found;
+          draft = found.edits();
+        });
+    return true;
+  }
+
   private static PortSpec specOf(Port port) {
     return PortSpec.newBuilder().setSwitch(port.switchId().value()).setPort(port.number()).build();
   }
@@ -241,7 +275,23 @@ final class ChangeResolver {
       List<ChangeResolver> others,
       Supplier<List<ResolvedChange>> work,
       Supplier<Optional<List<ResolvedChange>>> briefly) {
+    submit(
+        tenant,
+        work,
+        briefly,
+        result -> {
+          draft = result.getFirst();
+          for (int index = 1; index < result.size(); index++) {
+            others.get(index - 1).draft = result.get(index);
+          }
+        });
+  }
+
+  private <T> void submit(
+      Tenant tenant, Supplier<T> work, Supplier<Optional<T>> briefly, Consumer<T> onResult) {
     working = true;
+    // An outdated one would keep its draft in memory.
+    relief = draft instanceof ResolvedChange.Edits edits ? reliefOf(edits).orElse(null) : null;
     Archive archive = replica.ledger().archive();
     jobScheduler.submit(
         new JobScheduler.Job<>(
@@ -258,10 +308,7 @@ final class ChangeResolver {
               workedMs = workedMs();
               begunMs = OptionalLong.empty();
               working = false;
-              draft = result.getFirst();
-              for (int index = 1; index < result.size(); index++) {
-                others.get(index - 1).draft = result.get(index);
-              }
+              onResult.accept(result);
               onNews.run();
             }));
   }

@@ -154,8 +154,10 @@ final class DryRuns {
             advance();
         case ResolvedChange.Edits edits -> {
           Optional<Blocker> obstacle =
-              admission.obstacleToEdits(call, tenant, edits).filter(found -> !found.passing());
-          if (obstacle.filter(Admission::cannotFit).isPresent()) {
+              admission.obstacleToEdits(call, tenant, edits, changeResolver.growthOf(edits)).filter(found -> !found.passing());
+          if (admission.seeksRelief(obstacle, call, tenant, edits, changeResolver)) {
+            return;
+          } else if (obstacle.filter(Admission::cannotFit).isPresent()) {
             answer(refusal(obstacle.get()));
           } else {
             preview = obstacle.map(DryRuns::refusal).or(() -> Optional.of(describe(tenant, edits)));

@@ -2,6 +2,7 @@ package dev.hitless.controller.core.rollout;
 
 import com.google.common.math.LongMath;
 import dev.hitless.controller.core.compile.Leeway;
+import dev.hitless.controller.core.compile.ParsedFiles;
 import dev.hitless.controller.core.compile.TenantFiles;
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Blocker;
@@ -52,7 +53,8 @@ record Relief(Growth growth, ResolvedChange.Edits edits) {
       boolean lacksRoom,
       Tenant tenant,
       Archive archive,
-      TenantFiles files) {
+      ParsedFiles parsedFiles) {
+    var files = new TenantFiles(tenant, archive, edits.basis().fabric(), parsedFiles);
     Growth growth = growthOf(call, edits, tenant, files);
     return lacksRoom
             && call.hasCompile()
@@ -111,6 +113,9 @@ record Relief(Growth growth, ResolvedChange.Edits edits) {
 
   /** The bounds for a request that adds so little. No flood of denials can stop a removal. */
   static Retention stretch(Retention usual, Growth growth) {
+    if (growth == Growth.ANY) {
+      return usual;
+    }
     int free = 100 - usual.getTokenTablePercent();
     int more =
         switch (growth) {
@@ -134,8 +139,8 @@ record Relief(Growth growth, ResolvedChange.Edits edits) {
     };
   }
 
-  /** The same bounds on tables, and none on bytes. */
+  /** The same bounds on tables, and none on a token's bytes. */
   static Retention onlyOfTables(Retention usual) {
-    return usual.toBuilder().setTokenBytes(Long.MAX_VALUE).setCommitIdBytes(Long.MAX_VALUE).build();
+    return usual.toBuilder().setTokenBytes(Long.MAX_VALUE).build();
   }
 }

@@ -1,5 +1,6 @@
 package dev.hitless.controller.core.rollout;
 
+import dev.hitless.controller.core.compile.Leeway;
 import dev.hitless.controller.core.compile.NetworkCompiler;
 import dev.hitless.controller.core.compile.NetworkCompiler.Compiled;
 import dev.hitless.controller.core.compile.ParsedFiles;
@@ -347,7 +348,7 @@ sealed interface ResolvedChange {
       if (!call.hasCompile() && Feature.ENDED_LEASES.isOnAt(basis.level())) {
         difference = endingLeases(difference, asked, basis.policy());
       }
-      PackedChange packed = pack(difference, call, provenance);
+      PackedChange packed = pack(difference, call, provenance, basis.level());
       Policy result = basis.policy().after(difference, basis.next());
       if (isAsSent && NetworkCompiler.mayClaimFile(call)) {
         provenance = NetworkCompiler.withTrueSource(call, result, basis.level(), files);
@@ -373,7 +374,10 @@ sealed interface ResolvedChange {
     } catch (NetworkCompiler.Refused refused) {
       return new Invalid(basis, refused.obstacle());
     } catch (InvalidPolicyException invalid) {
-      return new Invalid(basis, invalid.reason());
+      // What has been compiled may be too large only for the entries that it replaces.
+      return Leeway.mayYetSpare(call, files)
+          ? of(Leeway.sparing(call), basis, tenant, archive, files)
+          : new Invalid(basis, invalid.reason());
     }
   }
 
@@ -382,15 +386,20 @@ sealed interface ResolvedChange {
     return ending.equals(difference) ? difference : before.differenceMadeBy(ending);
   }
 
-  /** Release 0.3.0 took changes of up to a whole record, and one may still await confirmation. */
-  private static PackedChange pack(Change difference, Call call, Provenance provenance) {
+  /**
+   * Release 0.3.0 took changes of up to a whole record, and one may still await confirmation. Only
+   * a change that names its entries can be split by its caller.
+   */
+  private static PackedChange pack(Change difference, Call call, Provenance provenance, int level) {
     if (Rollback.isReserved(call.getRequestId())) {
       PackedChange packed = PackedChanges.pack(difference);
       if (packed.getSerializedSize() + provenance.getSerializedSize() <= MAX_ROLLBACK_BYTES) {
         return packed;
       }
     }
-    return PackedChanges.packWithinLimit(difference);
+    return Feature.COMPRESSED_STEPS.isOnAt(level) && call.getChange().getEditsCount() == 0
+        ? PackedChanges.packOrCompress(difference, provenance.getSerializedSize())
+        : PackedChanges.packWithinLimit(difference);
   }
 
   /** A rollback gives its ports their last interfaces, so it may bring no others than those. */

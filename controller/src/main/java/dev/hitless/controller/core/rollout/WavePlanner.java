@@ -12,6 +12,7 @@ import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
+import dev.hitless.network.source.Growth;
 import dev.hitless.policy.Edit;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
@@ -505,12 +506,14 @@ final class WavePlanner {
       PendingCommit pendingCommit, Tenant tenant, ResolvedChange.Edits edits) {
     Call call = pendingCommit.call();
     out.emit(new Effect.Timed(Effect.Phase.QUEUE, out.nowMs() - pendingCommit.arrivedMs()));
+    // The ledger knows only the usual bounds. It counts what the step takes all the same.
+    boolean isRelieved = pendingCommit.changeResolver().growthOf(edits) != Growth.ANY;
     Step.Builder step = Step.newBuilder();
     edits.wayBack().flatMap(WayBack::change).ifPresent(step::setReserves);
     return step.setRequestId(pendingCommit.id())
         .setFingerprint(call.getFingerprint())
         .setTokenKey(call.getTokenKey())
-        .setChargedTo(admission.chargedTo(call, tenant))
+        .setChargedTo(isRelieved ? "" : admission.chargedTo(call, tenant))
         .setDeadlineMs(replica.clocks().toAgreedMs(pendingCommit.deadlineMs()))
         .setDifference(edits.packed())
         .setProvenance(edits.provenance())
