@@ -141,7 +141,8 @@ class SparingTest {
     for (int rule = random.nextInt(5); rule >= 0; rule--) {
       rest.append("  - {name: r%d, %s}\n".formatted(rule, rule(random, random.nextInt(5) > 0)));
     }
-    rest.append(pick(random, List.of("", "", "paths: {explicit: true}", "paths: {through: agg-0}")));
+    rest.append(
+        pick(random, List.of("", "", "paths: {explicit: true}", "paths: {through: agg-0}")));
     start(n -> "leaf-" + n / inARow % 3, n -> n / alike % 2 == 0 ? "a" : "b", rest.toString());
     List<Endpoint> first = NetworkReader.endpointsOf("network", text);
     int differing = 0;
@@ -165,11 +166,14 @@ class SparingTest {
     first.stream().map(Endpoint::address).filter(Prefix::isSingle).forEach(removed::add);
     NetworkReader.endpointsOf("network", text).forEach(each -> removed.remove(each.address()));
     var senders = new ArrayList<>(first);
-    first.stream().filter(each -> !each.address().isSingle()).forEach(each -> senders.addAll(List.of(each, each, each, each, each, each)));
+    first.stream()
+        .filter(each -> !each.address().isSingle())
+        .forEach(each -> senders.addAll(List.of(each, each, each, each, each, each)));
     for (int count = 0; count < 600; count++) {
       Endpoint sender = pick(random, senders);
       Prefix own = sender.address();
-      Packet packet = packet(random, own.isSingle() ? own : address(random, own), address(random, own));
+      Packet packet =
+          packet(random, own.isSingle() ? own : address(random, own), address(random, own));
       Optional<Fate> spared = fateOf(policy, sender, packet);
       if (spared.isPresent() || !involvesAny(removed, packet)) {
         assertThat(spared)

@@ -229,7 +229,11 @@ class TakingAwayTest {
     Ownership before = bench.ledger().ownership();
     bench.kill(before.owners().get(before.shardOf(SHOP)));
     bench.runUntil(() -> !bench.ledger().ownership().equals(before));
-    commit(edit(DENY.replace("vm-3", "vm-3, protocol: tcp, ports: [" + repeated(2_000, n -> 2 * n + 1 + ",") + "]")));
+    commit(
+        edit(
+            DENY.replace(
+                "vm-3",
+                "vm-3, protocol: tcp, ports: [" + repeated(2_000, n -> 2 * n + 1 + ",") + "]")));
     commit(setting("vm-21", "null"));
     commit(call(SHOP, Change.NOTHING).setCompile(Compile.newBuilder().setAgain(true)));
   }

@@ -179,7 +179,9 @@ class WayBackTest extends TwoLeaves {
 
   @Test
   void aVersionWithoutAFileBringsNoRemovedMachineBack() {
-    var attached = new Change.Builder().put(Bench.LEAF, new Attachment(999, Attachment.UNTAGGED, Attachment.NO_MAC));
+    var attached =
+        new Change.Builder()
+            .put(Bench.LEAF, new Attachment(999, Attachment.UNTAGGED, Attachment.NO_MAC));
     commit(call(attached.build(false)));
     commit(file(FILE).setCompile(Compile.newBuilder().setOverwrite(true)));
     commit(edit("db", "null"));

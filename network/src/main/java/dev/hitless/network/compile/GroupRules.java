@@ -279,8 +279,7 @@ final class GroupRules {
               .forEachNeeded(
                   action -> action,
                   Action.DROP,
-                  (source, action) ->
-                      put(lookup.entry(source, action)));
+                  (source, action) -> put(lookup.entry(source, action)));
         });
   }
 
@@ -306,8 +305,7 @@ final class GroupRules {
         .forEachNeeded(
             needed::and,
             Action.DROP,
-            (target, groups) ->
-                put(lookup.entry(target, new NextStage(stage + 1, KEEP, groups))));
+            (target, groups) -> put(lookup.entry(target, new NextStage(stage + 1, KEEP, groups))));
   }
 
   /**
@@ -430,9 +428,7 @@ final class GroupRules {
             });
     table
         .joinHalves(whole -> !regions.isAnEndpoints(whole))
-        .forEach(
-            (target, action) ->
-                put(Lookup.ofWaysOn(regions.version()).entry(target, action)));
+        .forEach((target, action) -> put(Lookup.ofWaysOn(regions.version()).entry(target, action)));
     for (Endpoint each : senders) {
       int region = regions.of(each.address());
       if (onBothSides.get(region) && targets.get(region)) {

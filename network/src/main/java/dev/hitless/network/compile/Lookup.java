@@ -36,7 +36,8 @@ record Lookup(Kind kind, IpVersion version, int stage, int port) {
         match.stage() == StagePlan.LAST_STAGE
             ? ofWaysOn(match.version())
             : new Lookup(kind, match.version(), match.stage(), match.inPort());
-    return Optional.of(lookup).filter(it -> it.entry(it.prefixOf(rule), rule.action()).equals(rule));
+    return Optional.of(lookup)
+        .filter(it -> it.entry(it.prefixOf(rule), rule.action()).equals(rule));
   }
 
   Prefix prefixOf(Rule entry) {

@@ -64,12 +64,14 @@ final class SparedLookups {
       wanted.lookups.computeIfPresent(Lookup.ofWaysOn(version), this::waysOn);
     }
     wanted.lookups.replaceAll(
-        (lookup, entries) -> lookup.kind() == Lookup.Kind.WAY_ON ? entries : groups(lookup, entries));
+        (lookup, entries) ->
+            lookup.kind() == Lookup.Kind.WAY_ON ? entries : groups(lookup, entries));
   }
 
   private NavigableMap<Prefix, Action> waysOn(Lookup lookup, NavigableMap<Prefix, Action> next) {
     var kept = new TreeMap<>(had.entriesOf(lookup));
-    kept.entrySet().removeIf(each -> delivers(each.getValue()) || !overlaps(addresses, each.getKey()));
+    kept.entrySet()
+        .removeIf(each -> delivers(each.getValue()) || !overlaps(addresses, each.getKey()));
     next.forEach(
         (prefix, action) -> {
           if (delivers(action)) {
@@ -86,7 +88,9 @@ final class SparedLookups {
       boolean serves =
           actionFor(region, kept).equals(way.map(next::get))
               && (longestAround(region, kept.keySet()).equals(way) || !isOfAGatewayHere(way));
-      if (way.isPresent() && !serves && (addresses.contains(region) || !leadsNowhere(region, kept))) {
+      if (way.isPresent()
+          && !serves
+          && (addresses.contains(region) || !leadsNowhere(region, kept))) {
         return next;
       }
     }
@@ -139,8 +143,12 @@ final class SparedLookups {
   private boolean areAlike(Action one, Action other) {
     return one instanceof NextStage mine && other instanceof NextStage theirs
         ? mine.stage() == theirs.stage()
-            && mine.setSrcGroups().and(testedOfSources).equals(theirs.setSrcGroups().and(testedOfSources))
-            && mine.setDstGroups().and(testedOfTargets).equals(theirs.setDstGroups().and(testedOfTargets))
+            && mine.setSrcGroups()
+                .and(testedOfSources)
+                .equals(theirs.setSrcGroups().and(testedOfSources))
+            && mine.setDstGroups()
+                .and(testedOfTargets)
+                .equals(theirs.setDstGroups().and(testedOfTargets))
         : one.equals(other);
   }
 

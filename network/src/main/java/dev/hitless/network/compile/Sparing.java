@@ -36,7 +36,10 @@ public final class Sparing {
   private Sparing(Policy wanted) {
     this.wanted = wanted;
     for (SwitchId edge : wanted.edges()) {
-      wanted.sliceOn(edge).attachments().forEach(at -> addresses.addAll(at.addressing().addresses()));
+      wanted
+          .sliceOn(edge)
+          .attachments()
+          .forEach(at -> addresses.addAll(at.addressing().addresses()));
     }
   }
 
@@ -64,7 +67,10 @@ public final class Sparing {
     var entries = new ArrayList<Entry>(rules.all());
     for (Attachment each : next.attachments()) {
       entries.add(
-          present.attachmentAt(each.port(), each.vlan()).filter(at -> serves(at, each)).orElse(each));
+          present
+              .attachmentAt(each.port(), each.vlan())
+              .filter(at -> serves(at, each))
+              .orElse(each));
     }
     Edit spared = Edit.between(present, Slice.of(entries));
     return spared.put().size() < exact.put().size() ? spared : exact;

@@ -122,8 +122,7 @@ final class StagedRules {
     for (List<Rule> rules : judging.values()) {
       rules.replaceAll(
           rule ->
-              rule.match().version() == version
-                      && rule.action().equals(onTo(stage.number()))
+              rule.match().version() == version && rule.action().equals(onTo(stage.number()))
                   ? new Rule(rule.priority(), rule.match(), onTo(apart.number()))
                   : rule);
     }

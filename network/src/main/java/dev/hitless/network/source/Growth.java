@@ -28,7 +28,9 @@ public enum Growth {
     return limit > Long.MAX_VALUE / percent ? Long.MAX_VALUE : limit * percent / 100;
   }
 
-  /** Whether it leaves each machine that stays where it is, and gives none more access by a rule. */
+  /**
+   * Whether it leaves each machine that stays where it is, and gives none more access by a rule.
+   */
   public boolean onlyTakesAway() {
     return this == NONE || this == DENIALS;
   }

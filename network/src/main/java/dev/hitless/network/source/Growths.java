@@ -19,7 +19,10 @@ public final class Growths {
         Map<String, Piece> items = had.computeIfAbsent(item.section(), present::itemsOf);
         YamlValue value = YamlValue.parse(FileEdit.NAME, item.value().get());
         Growth own = ofItem(item.section(), item.name(), value, items);
-        boolean isIdle = own == Growth.NONE && items.get(item.name()) instanceof Piece old && isWithin(old.value(), value);
+        boolean isIdle =
+            own == Growth.NONE
+                && items.get(item.name()) instanceof Piece old
+                && isWithin(old.value(), value);
         growth = growth.and(isIdle ? Growth.MOVES : own);
       }
     }

@@ -72,7 +72,9 @@ public final class NetworkCompiler {
 
   public static Compiled compile(Call call, int level, TenantFiles files) {
     return call.getCompile().getEdit().isEmpty()
-        ? refusing("To apply the file all the same, " + OVERWRITE, () -> Leeway.compile(call, files, () -> file(call, level, files)))
+        ? refusing(
+            "To apply the file all the same, " + OVERWRITE,
+            () -> Leeway.compile(call, files, () -> file(call, level, files)))
         : refusing(
             "Undo those changes, or apply the file with --overwrite, and then edit it",
             () -> Leeway.compile(call, files, () -> edit(call, level, files)));

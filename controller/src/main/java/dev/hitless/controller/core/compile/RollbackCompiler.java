@@ -53,7 +53,9 @@ public final class RollbackCompiler {
     }
     return NetworkCompiler.refusing(
         isAutomatic(call) ? "" : "To go back all the same, " + NetworkCompiler.OVERWRITE,
-        () -> Effort.onStoredFiles(() -> new RollbackCompiler(call, level, files, target).compile(plain)));
+        () ->
+            Effort.onStoredFiles(
+                () -> new RollbackCompiler(call, level, files, target).compile(plain)));
   }
 
   private static boolean isAutomatic(Call call) {

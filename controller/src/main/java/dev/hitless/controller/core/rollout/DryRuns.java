@@ -154,7 +154,9 @@ final class DryRuns {
             advance();
         case ResolvedChange.Edits edits -> {
           Optional<Blocker> obstacle =
-              admission.obstacleToEdits(call, tenant, edits, changeResolver.growthOf(edits)).filter(found -> !found.passing());
+              admission
+                  .obstacleToEdits(call, tenant, edits, changeResolver.growthOf(edits))
+                  .filter(found -> !found.passing());
           if (admission.seeksRelief(obstacle, call, tenant, edits, changeResolver)) {
             return;
           } else if (obstacle.filter(Admission::cannotFit).isPresent()) {

@@ -92,7 +92,8 @@ record Relief(Growth growth, ResolvedChange.Edits edits) {
       }
       int highest = put.rules().stream().mapToInt(Rule::priority).max().orElse(-1);
       drops |= highest >= 0;
-      outranks = outranks || slice.rules().stream().anyMatch(it -> it.priority() <= highest && !drops(it));
+      outranks =
+          outranks || slice.rules().stream().anyMatch(it -> it.priority() <= highest && !drops(it));
     }
     return !drops ? Growth.NONE : outranks ? Growth.DENIALS : Growth.ANY;
   }
