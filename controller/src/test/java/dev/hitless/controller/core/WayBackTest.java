@@ -13,6 +13,7 @@ import dev.hitless.policy.Match;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.FabricPatches;
 import dev.hitless.wire.ledger.AdminRecord;
@@ -23,6 +24,8 @@ import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Compile;
 import dev.hitless.wire.peer.Stage;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -206,6 +209,56 @@ class WayBackTest extends TwoLeaves {
     commit(boot(2));
   }
 
+  @Test
+  void anEditIsRefusedIfItsRollbackWouldBeTooLargeToRecord() {
+    var leaves = IntStream.range(0, 44).mapToObj(at -> new SwitchId("leaf-" + at)).toList();
+    var fabric = new Fabric.Builder().add(SPINE, 50_000, false);
+    for (int at = 0; at < leaves.size(); at++) {
+      fabric
+          .add(leaves.get(at), 50_000, false)
+          .link(new Port(leaves.get(at), 1_000), new Port(SPINE, 1 + at), false);
+    }
+    bench = new Bench(fabric.build());
+    IntFunction<String> cloud =
+        number ->
+            "vm-%d: {switch: %s, port: %d, mac: \"02:00:00:00:%02x:%02x\", address: 10.%4$d.%5$d.1, groups: [web]}"
+                .formatted(
+                    number, leaves.get(number % 44), 1 + number / 44, number / 256, number % 256);
+    String closed = "tenant: shop\nendpoints: {%s}\n".formatted(cloud.apply(0));
+    commit(file(closed + "rules: [{allow: {from: web, to: web, protocol: udp, ports: 53}}]"));
+    commit(file(closed).setConfirmWithinMs(3_000));
+    String thousands = IntStream.range(1, 9_500).mapToObj(cloud).collect(Collectors.joining(", "));
+    Call.Builder edit = edit("vm-0", "null");
+    edit.getCompileBuilder().setEdit("{endpoints: {%s}}".formatted(thousands));
+
+    assertThat(conflict(edit)).contains("its rollback could not keep this edit", "bytes to record");
+    awaitRollback(3_000);
+  }
+
+  private void putFabric(Fabric.Builder fabric) {
+    var put =
+        PutFabric.newBuilder()
+            .setBaseRevision(bench.ledger().fabricRevision())
+            .setPatch(FabricPatches.between(bench.ledger().fabric(), fabric.build()));
+    Answer answer =
+        bench.await(
+            bench.administer(AdminRecord.newBuilder().setPutFabric(put.setPoweredOff(true))));
+    assertThat(answer.hasDone()).as("%s", answer).isTrue();
+  }
+
+  @Test
+  void aRollbackComesThoughASwitchThatItsFileAvoidsHasLeftTheFabric() {
+    putFabric(fabricBuilder(200).add(new SwitchId("old"), 200, false));
+    commit(file(FILE + "paths: {avoid: [old]}\n"));
+    commit(file(RISKY).setConfirmWithinMs(3_000));
+    commit(boot(1));
+
+    putFabric(fabricBuilder(200));
+
+    awaitRollback(3_000);
+    assertThat(ports()).containsExactly(1, 999);
+  }
+
   private void pushOutOfTheHistory(int version) {
     for (int number = 0;
         bench.ledger().archive().step(shop(), new Version(version)).isPresent();
@@ -241,16 +294,7 @@ class WayBackTest extends TwoLeaves {
     start(10_000, Archive.USUAL_RETENTION.toBuilder().setHistoryBytes(1));
     commit(file(FILE + "paths: {explicit: true}\n"));
     pushOutOfTheHistory(commit(bootFar(1)));
-    Fabric shorter =
-        fabricBuilder(10_000)
-            .link(new Port(Bench.LEAF, 1_001), new Port(FAR, 1_001), false)
-            .build();
-    var put =
-        PutFabric.newBuilder()
-            .setBaseRevision(bench.ledger().fabricRevision())
-            .setPatch(FabricPatches.between(bench.ledger().fabric(), shorter));
-    assertThat(bench.await(bench.administer(AdminRecord.newBuilder().setPutFabric(put))).hasDone())
-        .isTrue();
+    putFabric(fabricBuilder(10_000).link(new Port(Bench.LEAF, 1_001), new Port(FAR, 1_001), false));
 
     commit(edit("vm-1", "null"));
 
