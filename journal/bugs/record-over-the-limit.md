@@ -14,6 +14,6 @@ A model reading the fix saw that it would refuse the rollback of a larger change
 **What we didn't do.** The log still stops its process at a record over the limit: dropping it there would leave its tenant hanging unseen. A token's bound on disk space still takes 24 bytes for each entry
 of a present policy, beside the true size of its history.
 
-**The tests.** `WideChangeTest.aDeletionThatNoRecordCouldHoldIsRefused` and `LargeChangeTest.soIsOneWithFewerEntriesThatAreLarger`, which failed without the fix.
+**The tests.** `WideChangeTest.aDeletionThatNoRecordCouldHoldIsRefusedBelowLevel13` and `LargeChangeTest.soIsOneWithFewerEntriesThatAreLarger`, which failed without the fix.
 
 **The cost.** A change of 56 to 64 MiB used to commit, and must now be split. So must the deletion of such a tenant. A changed slice with wide rules is read once more.

@@ -189,6 +189,7 @@ class LargeChangeTest {
       Answer answer = bench.await(submit(back.setTimeoutMs(60_000)));
 
       assertThat(answer.hasCommitted()).as(answer::toString).isTrue();
+      assertThat(bench.records).allMatch(record -> record.getSerializedSize() <= 64 << 20);
       Policy now = bench.ledger().tenantOrUnborn(ACME).committed();
       assertThat(now.switchesThatDifferFrom(version == 0 ? Policy.NONE : whole)).isEmpty();
     }

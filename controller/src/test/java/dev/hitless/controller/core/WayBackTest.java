@@ -3,6 +3,7 @@ package dev.hitless.controller.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
+import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.network.compile.Compiler;
 import dev.hitless.policy.Action;
@@ -16,6 +17,7 @@ import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.FabricPatches;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.ledger.PutFabric;
@@ -218,7 +220,8 @@ class WayBackTest extends TwoLeaves {
           .add(leaves.get(at), 50_000, false)
           .link(new Port(leaves.get(at), 1_000), new Port(SPINE, 1 + at), false);
     }
-    bench = new Bench(fabric.build());
+    // From level 13 that rollback would be compressed.
+    bench = new Bench(FormatLevel.NINTH_RELEASE, fabric.build(), CoreSettings.DEFAULT, 0, 0, 0);
     IntFunction<String> cloud =
         number ->
             "vm-%d: {switch: %s, port: %d, mac: \"02:00:00:00:%02x:%02x\", address: 10.%4$d.%5$d.1, groups: [web]}"

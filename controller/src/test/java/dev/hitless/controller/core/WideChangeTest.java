@@ -7,6 +7,7 @@ import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.PolicyReader;
 import dev.hitless.wire.api.Items;
 import dev.hitless.wire.api.RuleSpec;
@@ -26,11 +27,12 @@ class WideChangeTest {
   private static final List<SwitchId> LEAVES =
       IntStream.range(0, 11).mapToObj(number -> new SwitchId("leaf-" + number)).toList();
 
-  private final Bench bench = new Bench(fabric(), CoreSettings.DEFAULT, 0);
+  private Bench bench = new Bench(fabric(), CoreSettings.DEFAULT, 0);
   private int requests;
 
   @Test
-  void aDeletionThatNoRecordCouldHoldIsRefused() {
+  void aDeletionThatNoRecordCouldHoldIsRefusedBelowLevel13() {
+    bench = new Bench(FormatLevel.NINTH_RELEASE, fabric(), CoreSettings.DEFAULT, 0);
     LEAVES.subList(0, 4).forEach(id -> commit(putting(id, ipv6Rules(80_000))));
 
     Answer answer = ask(putting(LEAVES.getFirst(), List.of()).clearChange().setRollbackTo(0));
