@@ -2,6 +2,7 @@ package dev.hitless.ledger.raft;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.hitless.ledger.gate.LogPosition;
 import dev.hitless.ledger.gate.StartGate;
 import dev.hitless.ledger.gate.StartPhase;
 import dev.hitless.ledger.raft.transport.Transport;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -31,6 +33,7 @@ final class InboundRaftFilter {
   private final ElectionGuard electionGuard;
   private final SnapshotReceiver receiver;
   private final ReplacedHistory replaced;
+  private final PromiseRecorder promises;
   private final FatalErrorHandler fatalErrorHandler;
 
   /**
@@ -52,6 +55,7 @@ final class InboundRaftFilter {
       ElectionGuard electionGuard,
       SnapshotReceiver receiver,
       ReplacedHistory replaced,
+      PromiseRecorder promises,
       FatalErrorHandler fatalErrorHandler) {
     this.raft = raft;
     this.folder = folder;
@@ -59,6 +63,7 @@ final class InboundRaftFilter {
     this.electionGuard = electionGuard;
     this.receiver = receiver;
     this.replaced = replaced;
+    this.promises = promises;
     this.fatalErrorHandler = fatalErrorHandler;
   }
 
@@ -85,7 +90,13 @@ final class InboundRaftFilter {
     } else {
       synchronized (writing) {
         requireTakingPart();
-        reply = appendEntries(withoutHeldEntries(withSafeCommit(request)));
+        AppendEntriesRequestProto news = withoutHeldEntries(withSafeCommit(request));
+        reply =
+            cutsTheLog(news)
+                ? promises.whileCuttingTo(
+                    LocalRaft.position(TermIndex.valueOf(news.getPreviousLog())),
+                    () -> appendAndSync(news))
+                : appendEntries(news);
         syncNames();
         takeOffer(request);
       }
@@ -107,6 +118,22 @@ final class InboundRaftFilter {
         localMemberState.earlyCommits.take(request, raft, localMemberState.gate().phase());
       }
     }
+  }
+
+  /** Whether Ratis will take its entries, which are new here, in place of others. */
+  private boolean cutsTheLog(AppendEntriesRequestProto news) {
+    long first = news.getEntriesCount() == 0 ? -1 : news.getEntries(0).getIndex();
+    return first > raft.commitIndex()
+        && first <= raft.lastPosition().index()
+        && news.getLeaderTerm() >= raft.term()
+        && raft.division().getRaftLog().contains(TermIndex.valueOf(news.getPreviousLog()));
+  }
+
+  private AppendEntriesReplyProto appendAndSync(AppendEntriesRequestProto request)
+      throws IOException {
+    AppendEntriesReplyProto reply = appendEntries(request);
+    syncNames();
+    return reply;
   }
 
   private AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
@@ -135,6 +162,37 @@ final class InboundRaftFilter {
           }
           return reply;
         });
+  }
+
+  /** Stores entries that follow that end of the log, unless a leader has moved it meanwhile. */
+  void extend(LogPosition end, List<LogEntryProto> entries) {
+    synchronized (writing) {
+      fatalErrorHandler.guard(
+          "storing a listener's entries",
+          () -> {
+            electionGuard
+                .whileHeld(() -> appendAfter(end, entries))
+                .forEach(CompletableFuture::join);
+            folder.sync();
+          });
+    }
+  }
+
+  private List<CompletableFuture<Long>> appendAfter(LogPosition end, List<LogEntryProto> entries)
+      throws IOException {
+    synchronized (raft.division()) {
+      if (raft.leads() || !raft.lastPosition().equals(end)) {
+        return List.of();
+      }
+      var ratis = new RatisInternals(raft.division());
+      ratis.follow(Math.max(raft.term(), entries.getLast().getTerm()));
+      for (LogEntryProto entry : entries) {
+        if (entry.hasConfigurationEntry()) {
+          ratis.addMembers(entry);
+        }
+      }
+      return raft.division().getRaftLog().append(entries);
+    }
   }
 
   /** A member that can't make the copy stops, with its ledger as it was. */
