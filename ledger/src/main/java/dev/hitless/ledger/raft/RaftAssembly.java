@@ -37,6 +37,7 @@ final class RaftAssembly {
   final ElectionGuard electionGuard;
   final SnapshotReceiver receiver;
   final ReplacedHistory replaced;
+  final PromiseRecorder promises;
   final InboundRaftFilter inboundRaftFilter;
   final Transport transport;
   final SnapshotStore snapshotStore;
@@ -46,7 +47,6 @@ final class RaftAssembly {
   private final LogSettings settings;
 
   private final MembersFile membersFile;
-  private final PromiseRecorder promises;
   private final KnownVoters knownVoters;
   private final VoteCollector votes;
   private final RatisStateMachine ratisStateMachine;
@@ -133,7 +133,14 @@ final class RaftAssembly {
     replaced = new ReplacedHistory(settings, raft, snapshotStore, localMemberState.logger());
     inboundRaftFilter =
         new InboundRaftFilter(
-            raft, folder, localMemberState, electionGuard, receiver, replaced, fatalErrorHandler);
+            raft,
+            folder,
+            localMemberState,
+            electionGuard,
+            receiver,
+            replaced,
+            promises,
+            fatalErrorHandler);
     syncTimer = new SyncTimer(raft);
     leadershipTransfer =
         new LeadershipTransfer(
@@ -174,6 +181,7 @@ final class RaftAssembly {
     promises.open(settings);
     var proposer = new Proposer(entryBatcher, localMemberState, raft, transport);
     inboundRaftFilter.serveOn(transport);
+    var fetcher = new LogFetcher(raft, transport, inboundRaftFilter);
     try {
       port = transport.listen(settings.listen());
     } catch (IOException e) {
@@ -183,7 +191,7 @@ final class RaftAssembly {
     spawn(
         "gate",
         new StartGateDriver(
-            settings, memberStatusPoll, localMemberState, raft, transport, knownVoters));
+            settings, memberStatusPoll, localMemberState, raft, transport, knownVoters, fetcher));
     spawn("candidacy", electionGuard);
     spawn(
         "watchdog", new Watchdog(settings, raft, driver, snapshotter, promises, fatalErrorHandler));
