@@ -403,10 +403,14 @@ public final class Ledger {
 
   /** An owner judges more strictly than the ledger of level 12, whose rules can't change. */
   boolean stops(Tenant tenant, Wave wave) {
-<<<<<<< HEAD
-    if (obstacleTo(tenant, wave.result(), wave.touched()).isPresent()) {
-      return true;
-    } else if (!wave.keepsWindow() || wave.steps().stream().noneMatch(Step::hasReserves)) {
+    boolean wholePorts = has(Feature.WHOLE_PORTS);
+    return obstacleTo(tenant, wave.result(), wave.touched(), wholePorts).isPresent()
+        || (wholePorts && stopsEarlierSteps(tenant, wave))
+        || leavesItsRollbackNoRoom(tenant, wave);
+  }
+
+  private boolean leavesItsRollbackNoRoom(Tenant tenant, Wave wave) {
+    if (!wave.keepsWindow() || wave.steps().stream().noneMatch(Step::hasReserves)) {
       return false;
     }
     Reserved reserved = tenant.forRollback().after(wave.steps());
@@ -427,10 +431,6 @@ public final class Ledger {
           .ifPresent(obstacles::add);
     }
     return obstacles.stream().min(Comparator.comparing(Blocker::passing));
-=======
-    boolean wholePorts = has(Feature.WHOLE_PORTS);
-    return obstacleTo(tenant, wave.result(), wave.touched(), wholePorts).isPresent()
-        || (wholePorts && stopsEarlierSteps(tenant, wave));
   }
 
   /** A later step may give up what one puts, and each still becomes a version. */
@@ -446,7 +446,6 @@ public final class Ledger {
 
   private AttachmentClaims claimsOf(Tenant tenant, SwitchId on, boolean wholePorts) {
     return new AttachmentClaims(on, tenant, tenants, ownership.level(), wholePorts);
->>>>>>> next
   }
 
   /**
