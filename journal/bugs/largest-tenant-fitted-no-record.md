@@ -10,4 +10,4 @@
 
 **The test** is `LargeChangeTest.aTenantThatOutgrewARecordIsDeletedAndBroughtBack`.
 
-**The cost.** A new field in a step. Each replica expands such a step on its deciding thread. At level 12 the limit stays, since 0.9.0 could not read the step, so there the tenant must first be shrunk by edits.
+**The cost.** A new form of a step. Each replica expands such a step on its deciding thread. At level 12 the limit stays, since 0.9.0 could not read the step, so there the tenant must first be shrunk by edits.

@@ -24,6 +24,8 @@ Only the chosen option was built. Three guesses were wrong on the way, and `Spar
 - We compared whole prefixes. A removed address inside one that also held live machines then seemed to matter, and nothing was spared beside a gateway.
 - We thought that ICMP errors skip the stage of open requests. They don't, so removing the last rule with a port put an entry for each switch and version of IP.
 
+After such an edit in a confirm window, the automatic rollback is spared in the same way, against the version that it goes back to. Room is reserved for that version's entries already.
+
 A machine inside a gateway's prefix still needs one entry on its own switch. That switch no longer delivers its packets, so they would go to the gateway under the removed machine's groups.
 
 ## Quotas
@@ -51,3 +53,4 @@ A file that makes the most entries and takes the most steps can therefore hold a
 ## Steps that fit no record
 
 A deletion could be recorded without its entries. But the file that makes such a tenant, and the rollback that brings it back, need theirs. Compressing a step that doesn't fit serves all three, and leaves every other step as it was.
+We first marked it by a field of the step. But several readers look at one switch's bytes alone, and one that overlooked the field would have stopped every replica. A compressed slice is now told by its length, in the one function that they all call.

@@ -58,7 +58,6 @@ public final class PackedChanges {
               .setSwitch(each.getKey().value())
               .setDelete(compressed(each.getValue().delete()))
               .setPut(compressed(each.getValue().put()))
-              .setCompressed(true)
               .build();
       packed.addEdits(edit);
       bytes += CodedOutputStream.computeMessageSize(PackedChange.EDITS_FIELD_NUMBER, edit);
@@ -67,10 +66,17 @@ public final class PackedChanges {
     return packed.build();
   }
 
+  /** A plain slice is whole words, so its length tells the two apart. */
   private static ByteString compressed(Slice slice) {
     try (var deflater = new Deflater(Deflater.BEST_SPEED)) {
-      return readAll(new DeflaterInputStream(pack(slice).newInput(), deflater, BUFFER_BYTES));
+      ByteString bytes =
+          readAll(new DeflaterInputStream(pack(slice).newInput(), deflater, BUFFER_BYTES));
+      return isPlain(bytes) ? bytes.concat(ByteString.copyFrom(new byte[1])) : bytes;
     }
+  }
+
+  private static boolean isPlain(ByteString bytes) {
+    return bytes.size() % Long.BYTES == 0;
   }
 
   private static ByteString expanded(ByteString bytes) {
@@ -120,9 +126,7 @@ public final class PackedChanges {
       var id = new SwitchId(edit.getSwitch());
       edits.put(
           fabric.find(id).map(Fabric.Switch::id).orElse(id),
-          edit.getCompressed()
-              ? new Edit(unpack(expanded(edit.getDelete())), unpack(expanded(edit.getPut())))
-              : new Edit(unpack(edit.getDelete()), unpack(edit.getPut())));
+          new Edit(unpack(edit.getDelete()), unpack(edit.getPut())));
     }
     return new Change(edits, packed.getReplace());
   }
@@ -131,7 +135,13 @@ public final class PackedChanges {
     return slice.isEmpty() ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(slice.toBytes());
   }
 
+  /** For what a controller has packed, which may be compressed. */
   public static Slice unpack(ByteString bytes) {
+    return unpackPlain(isPlain(bytes) ? bytes : expanded(bytes));
+  }
+
+  /** For what comes from outside the ledger, and so must not be expanded. */
+  static Slice unpackPlain(ByteString bytes) {
     return bytes.isEmpty() ? Slice.EMPTY : Slice.fromBytes(bytes.asReadOnlyByteBuffer());
   }
 }

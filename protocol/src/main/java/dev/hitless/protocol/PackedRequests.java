@@ -90,7 +90,7 @@ public final class PackedRequests {
 
   /** No caller may choose a {@linkplain Action.ToLabel label}. */
   private static Slice sliceOf(ByteString bytes) {
-    Slice slice = PackedChanges.unpack(bytes);
+    Slice slice = PackedChanges.unpackPlain(bytes);
     if (slice.isWide() || slice.usesUnderlay()) {
       throw new InvalidPolicyException(
           "an item can't be packed. Send the change as put and delete");

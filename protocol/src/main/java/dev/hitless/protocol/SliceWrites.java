@@ -100,11 +100,11 @@ public final class SliceWrites {
       Slice base =
           derivation.getBaseDigest() == 0 ? Slice.EMPTY : byDigest.get(derivation.getBaseDigest());
       if (base != null) {
-        Slice put = PackedChanges.unpack(derivation.getPut()).requireWellFormed();
+        Slice put = PackedChanges.unpackPlain(derivation.getPut()).requireWellFormed();
         if (put.asFlows() != put) {
           throw new InvalidPolicyException("a write has a rule that is more than one flow entry");
         }
-        Slice derived = new Edit(PackedChanges.unpack(derivation.getDelete()), put).applyTo(base);
+        Slice derived = new Edit(PackedChanges.unpackPlain(derivation.getDelete()), put).applyTo(base);
         byDigest.putIfAbsent(derived.digest(key), derived);
       }
     }

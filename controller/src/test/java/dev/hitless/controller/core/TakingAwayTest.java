@@ -2,6 +2,7 @@ package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.state.Ownership;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.network.compile.Compiler;
@@ -142,6 +143,36 @@ class TakingAwayTest {
     commit(edit("{rules: {dns: null}}"));
 
     assertThat(shop().committed().sliceOn(Bench.LEAF).attachmentCount()).isEqualTo(30);
+  }
+
+  @Test
+  void soIsAMachineBesideABlockAndInAConfirmWindowWhoseRollbackStillComes() {
+    commit(file(FILE));
+    commit(drops(SHOP, 3_000, 1));
+    commit(file(FILE.replace("54", "55")).setConfirmWithinMs(5_000));
+    for (int room = CAPACITY; room > 0; room /= 2) {
+      int first = 1 + bench.ledger().tenantOrUnborn(OTHER).committed().ruleCount();
+      room *= send(drops(OTHER, first, room).setBounded(false)).hasCommitted() ? 2 : 1;
+    }
+    assertThat(shop().rollback()).isPresent();
+
+    commit(setting("vm-21", "null"));
+
+    bench.runUntil(() -> shop().rollback().isEmpty());
+    assertThat(shop().version().value()).isEqualTo(5);
+    assertThat(shop().committed().sliceOn(Bench.LEAF).attachmentCount()).isEqualTo(31);
+  }
+
+  @Test
+  void aMachineInsideAGatewaysPrefixIsRemovedFromItsOwnFullSwitch() {
+    String gateway = "  gw: {switch: leaf, port: 2, mac: \"02:00:00:00:00:02\", address: 0.0.0.0/0}\n";
+    commit(file(FILE.replace("rules:", gateway + "rules:")));
+    fill(false);
+
+    Answer answer = send(setting("vm-21", "null"));
+
+    KnownBug.shows(
+        "LI4", "TABLE_FULL", () -> assertThat(answer.hasCommitted()).as("%s", answer).isTrue());
   }
 
   @Test

@@ -15,8 +15,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Takes access away where there is no room for new entries. A compiled removal often has some,
@@ -35,26 +37,33 @@ public final class Sparing {
 
   private Sparing(Policy wanted) {
     this.wanted = wanted;
-    for (SwitchId edge : wanted.edges()) {
-      wanted
-          .sliceOn(edge)
-          .attachments()
-          .forEach(at -> addresses.addAll(at.addressing().addresses()));
-    }
+    wanted.edges().forEach(edge -> addresses.addAll(addressesIn(wanted.sliceOn(edge))));
   }
 
   /**
-   * Exact edits that do the same as a compiled change, and put as little as they can.
-   *
-   * @param compiled it must add and move no endpoint
+   * Exact edits that do the same as a compiled change, and put as little as they can. Nothing is
+   * spared if it adds or moves an address.
    */
   public static Change of(Change compiled, Policy inUse, Fabric fabric) {
     Change exact = inUse.differenceMadeBy(fabric.labels().applyTo(compiled));
+    if (exact.edits().values().stream().anyMatch(Sparing::bringsAnAddress)) {
+      return exact;
+    }
     var sparing = new Sparing(inUse.after(exact, inUse.version()));
     var edits = new TreeMap<>(exact.edits());
     edits.replaceAll((id, edit) -> edit.put().isEmpty() ? edit : sparing.on(id, edit, inUse));
     edits.values().removeIf(Edit::isEmpty);
     return new Change(edits, false);
+  }
+
+  private static boolean bringsAnAddress(Edit edit) {
+    return !addressesIn(edit.delete()).containsAll(addressesIn(edit.put()));
+  }
+
+  private static Set<Prefix> addressesIn(Slice slice) {
+    return slice.attachments().stream()
+        .flatMap(each -> each.addressing().addresses().stream())
+        .collect(Collectors.toSet());
   }
 
   private Edit on(SwitchId id, Edit exact, Policy inUse) {

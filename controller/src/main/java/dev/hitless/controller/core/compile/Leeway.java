@@ -8,6 +8,8 @@ import dev.hitless.network.source.FileEdit;
 import dev.hitless.network.source.Growth;
 import dev.hitless.network.source.Growths;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Policy;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Compile;
@@ -21,10 +23,18 @@ public final class Leeway {
   static Compiled compile(Call call, TenantFiles files, Supplier<Compiled> work) {
     Supplier<Growth> growth = Suppliers.memoize(() -> growthOf(call, files));
     Compiled compiled = Effort.allowing(growth, work);
-    if (!call.getCompile().getSpares() || !growth.get().onlyTakesAway()) {
-      return compiled;
-    }
-    Change spared = Sparing.of(compiled.change(), files.policy(), files.fabric());
+    return call.getCompile().getSpares() && growth.get().onlyTakesAway()
+        ? spared(compiled, Sparing.of(compiled.change(), files.policy(), files.fabric()))
+        : compiled;
+  }
+
+  /** A rollback that keeps the entries of its version, for which there is room, where they serve. */
+  static Compiled sparingThoseOf(Policy then, Compiled rollback, Fabric fabric) {
+    Policy result = then.after(Sparing.of(rollback.change(), then, fabric), then.version());
+    return spared(rollback, new Change(Policy.NONE.differenceTo(result).edits(), true));
+  }
+
+  private static Compiled spared(Compiled compiled, Change spared) {
     // These are not quite its file's rules, so the next edit must compile all of it.
     Provenance.Builder provenance = compiled.provenance().toBuilder();
     if (provenance.hasFile()) {

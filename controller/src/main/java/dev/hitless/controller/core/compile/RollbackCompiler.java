@@ -81,7 +81,11 @@ public final class RollbackCompiler {
     }
     TenantState covered = edited.isEmpty() ? then : KeptCovers.addTo(then, files.state(), edited);
     if (!kept.text().equals(then.file()) || !covered.equals(then) || isOutdated()) {
-      return compiledAgain(kept, covered, plain.provenance());
+      Compiled again = compiledAgain(kept, covered, plain.provenance());
+      // An edit that had no room for its exact entries has reserved none for them either.
+      return isAutomatic(call) && !edited.isEmpty() && files.compiledAtOfLast() == 0
+          ? Leeway.sparingThoseOf(then.policy(), again, files.fabric())
+          : again;
     }
     Change policy = EarlierConnections.inRollback(plain.change(), then.file(), files::state);
     return new Compiled(

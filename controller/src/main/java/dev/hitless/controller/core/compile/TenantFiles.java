@@ -289,6 +289,11 @@ public final class TenantFiles {
         .orElse(0);
   }
 
+  /** The same for the present file, which may be a draft. */
+  int compiledAtOfLast() {
+    return last().map(file -> file.note().getCompiledAt()).orElse(0);
+  }
+
   /** Whether the policy is what the present file compiles to at that level, apart from blocks. */
   boolean isCompiledAt(int level) {
     return last()
