@@ -121,6 +121,15 @@ public enum Feature {
    */
   ONLY_KNOWN_OPENERS(FormatLevel.SEVENTH_RELEASE),
 
+  /** An attachment that takes two entries counts twice in its token's share of the table too. */
+  TWINS_IN_SHARES(FormatLevel.TENTH_RELEASE),
+
+  /**
+   * A deleted tenant is charged to whoever changes it next, and its history goes when its token
+   * needs the room.
+   */
+  RELEASED_DELETIONS(FormatLevel.TENTH_RELEASE),
+
   /** A step that is too large for a record is compressed, so the largest tenant fits in one. */
   COMPRESSED_STEPS(FormatLevel.TENTH_RELEASE),
 

@@ -104,7 +104,8 @@ public final class SliceWrites {
         if (put.asFlows() != put) {
           throw new InvalidPolicyException("a write has a rule that is more than one flow entry");
         }
-        Slice derived = new Edit(PackedChanges.unpackPlain(derivation.getDelete()), put).applyTo(base);
+        Slice derived =
+            new Edit(PackedChanges.unpackPlain(derivation.getDelete()), put).applyTo(base);
         byDigest.putIfAbsent(derived.digest(key), derived);
       }
     }

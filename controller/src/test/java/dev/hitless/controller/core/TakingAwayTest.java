@@ -165,7 +165,8 @@ class TakingAwayTest {
 
   @Test
   void aMachineInsideAGatewaysPrefixIsRemovedFromItsOwnFullSwitch() {
-    String gateway = "  gw: {switch: leaf, port: 2, mac: \"02:00:00:00:00:02\", address: 0.0.0.0/0}\n";
+    String gateway =
+        "  gw: {switch: leaf, port: 2, mac: \"02:00:00:00:00:02\", address: 0.0.0.0/0}\n";
     commit(file(FILE.replace("rules:", gateway + "rules:")));
     fill(false);
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.TenantId;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Call;
@@ -42,6 +43,19 @@ class TokenBoundsTest extends ThreeSwitches {
 
     assertThat(bench.await(submit(by("bob", 3, 80).setTenant("bolt"))).getRefused().getMessage())
         .contains("token bob may have 50 rules on core");
+  }
+
+  @Test
+  void soIsOneThatHasBeenDeleted() {
+    bench.await(submit(by("ana", 1, 2).setTenant("bolt")));
+    Call.Builder deletion = by("ana", 1, 0).setTenant("bolt").setRollbackTo(0);
+    deletion.setWait(Stage.COLLECTED).getProvenanceBuilder().setDeletes(true);
+    assertThat(bench.await(submit(deletion)).hasCommitted()).isTrue();
+    assertThat(bench.await(submit(by("ana", 1, 50).setTenant("cask"))).hasCommitted()).isTrue();
+
+    assertThat(bench.await(submit(by("bob", 1, 2).setTenant("bolt"))).hasCommitted()).isTrue();
+
+    assertThat(bench.ledger().tenantOrUnborn(new TenantId("bolt")).chargedTo()).isEqualTo("bob");
   }
 
   @Test

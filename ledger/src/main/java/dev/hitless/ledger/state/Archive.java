@@ -82,7 +82,7 @@ public final class Archive {
     HistoryUsage history = budget.usage(tenant.number());
     return entries * Slice.ENTRY_BYTES * (1 + history.getSavedCount())
         + tenant.open().map(wave -> wave.begin().getSerializedSize()).orElse(0)
-        + history.getBytes()
+        + (history.getOnlyRemnant() ? 0 : history.getBytes())
         + usage(tenant.id().value()).getCommitBytes();
   }
 
@@ -175,7 +175,7 @@ public final class Archive {
     Policy policy = to.equals(Version.NONE) ? Policy.NONE : from;
     while (to.isBefore(policy.version())) {
       Optional<Step> step = storedStep(tenant, policy.version());
-      if (step.isEmpty()) {
+      if (step.isEmpty() || step.get().getIsRemnant()) {
         return Optional.empty();
       }
       policy =

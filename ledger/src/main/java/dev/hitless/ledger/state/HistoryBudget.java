@@ -43,6 +43,7 @@ final class HistoryBudget {
         StoredFiles.noting(usage.toBuilder(), version, made.getProvenance())
             .setBytes(usage.getBytes() + sizeOf(step))
             .setSteps(usage.getSteps() + 1)
+            .clearOnlyRemnant()
             .build()
             .toByteArray());
   }
@@ -90,6 +91,35 @@ final class HistoryBudget {
     if (!after.equals(before)) {
       store.put(Keys.historyUsage(number), after.toByteArray());
     }
+  }
+
+  /**
+   * Drops a deleted tenant's steps and files. Its last step stays without its edits, and says who
+   * deleted it and when, so that a rollback to that version deletes it again.
+   */
+  void leaveOnlyRemnant(TenantNumber tenant, Version last) {
+    HistoryUsage before = usage(tenant);
+    var gone = new ArrayList<>(StoredFiles.keysOfKept(store, tenant));
+    before.getSavedList().forEach(each -> gone.add(Keys.savedPolicy(tenant, new Version(each))));
+    store.scan(
+        Keys.step(tenant, new Version(before.getTrimmedThrough())),
+        Keys.step(tenant, last),
+        (key, _) -> gone.add(key));
+    gone.forEach(store::delete);
+    Step.Builder step = Keys.parse(Step.parser(), store.get(Keys.step(tenant, last))).toBuilder();
+    step.clearDifference().clearKeptForRollback().setIsRemnant(true);
+    step.getProvenanceBuilder().clearSource().clearFile().clearWarnings().setDeletes(true);
+    byte[] remnant = step.build().toByteArray();
+    store.put(Keys.step(tenant, last), remnant);
+    store.put(
+        Keys.historyUsage(tenant),
+        HistoryUsage.newBuilder()
+            .setBytes(sizeOf(remnant))
+            .setSteps(1)
+            .setTrimmedThrough(last.value() - 1)
+            .setOnlyRemnant(true)
+            .build()
+            .toByteArray());
   }
 
   private static boolean mayGo(

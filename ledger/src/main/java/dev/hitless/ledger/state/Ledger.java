@@ -282,6 +282,9 @@ public final class Ledger {
     Applied applied = ledgerClock.tick(record, ownership);
     if (applied instanceof Applied.Ticked) {
       trim(record);
+      if (has(Feature.RELEASED_DELETIONS)) {
+        new DeletedHistories(tenants, archive).makeRoom(ledgerClock.ms(), retentionOf(record));
+      }
       administration.expireGuards(ledgerClock.ms());
     }
     return applied;
@@ -529,7 +532,21 @@ public final class Ledger {
             () ->
                 switches.stream()
                     .map(fabric()::require)
-                    .flatMap(on -> use.obstacleOn(on, counted, tenant, result, limits).stream())
+                    .flatMap(
+                        on ->
+                            Stream.concat(
+                                use.obstacleOn(on, counted, tenant, result, limits).stream(),
+                                has(Feature.TWINS_IN_SHARES)
+                                    ? use
+                                        .obstacleOfTwins(
+                                            new TwinUsage(on.id(), tenants),
+                                            on,
+                                            counted,
+                                            tenant,
+                                            result,
+                                            limits)
+                                        .stream()
+                                    : Stream.empty()))
                     .min(Comparator.comparing(Blocker::passing)));
   }
 

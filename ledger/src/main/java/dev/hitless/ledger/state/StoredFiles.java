@@ -102,7 +102,7 @@ public final class StoredFiles {
                         && entries.rules().stream().allMatch(Rule::isBlock));
   }
 
-  private static List<byte[]> keysOfKept(Store store, TenantNumber tenant) {
+  static List<byte[]> keysOfKept(Store store, TenantNumber tenant) {
     var keys = new ArrayList<byte[]>();
     store.scan(
         Keys.keptFile(tenant, Version.NONE),

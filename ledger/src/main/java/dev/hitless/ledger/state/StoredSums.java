@@ -97,6 +97,11 @@ final class StoredSums {
     return byName.computeIfAbsent(name, _ -> new Sums(name, 0));
   }
 
+  /** In order. Replicas may differ in those whose maps are empty. */
+  List<String> namesFrom(String start) {
+    return byName.keySet().stream().filter(name -> name.startsWith(start)).sorted().toList();
+  }
+
   /** A list may be older than a map that it names. It does no harm, as all later ones follow. */
   void load() {
     read(

@@ -238,6 +238,23 @@ final class Tenants {
     return new TokenUse(token, sums);
   }
 
+  /** The token that it is charged to, without reading its policy. */
+  String tokenOf(TenantNumber number) {
+    return findUnfinished(number)
+        .map(Tenant::chargedTo)
+        .or(() -> stored.nameOf(number).flatMap(stored::header).map(StoredTenant::getChargedTo))
+        .orElse("");
+  }
+
+  /** Empty unless it is deleted, and its owner has nothing left to do. No other policy is read. */
+  Optional<Tenant> findGone(TenantNumber number) {
+    return stored
+        .nameOf(number)
+        .filter(id -> !unfinishedByName.containsKey(id))
+        .filter(id -> stored.header(id).orElseThrow().getDeleted())
+        .flatMap(finished::find);
+  }
+
   /** The token's other tenants that are deleted, and may come back without asking again. */
   long returningBeside(TenantId id, String token) {
     return tokensOfReturning.entrySet().stream()
@@ -327,7 +344,10 @@ final class Tenants {
       overall().add(DELETED, tenant.isDeleted() ? 1 : -1);
     }
     if (!tenant.chargedTo().isEmpty()) {
-      boolean passesOn = before.wasNeverMade() && !before.chargedTo().equals(tenant.chargedTo());
+      boolean passesOn =
+          before.isDeleted()
+              && !before.chargedTo().isEmpty()
+              && !before.chargedTo().equals(tenant.chargedTo());
       Tenant counted = passesOn ? before.charging("") : before;
       if (passesOn) {
         useOf(before.chargedTo()).recount(before, counted);

@@ -18,6 +18,8 @@ import java.util.function.LongSupplier;
 final class TokenUse {
   private static final int TENANTS = 0;
   private static final int BYTES = 1;
+  private static final String USE_BY = "use by ";
+  private static final String BYTES_BY = "bytes by ";
 
   private final String token;
   private final StoredSums sums;
@@ -26,7 +28,23 @@ final class TokenUse {
   TokenUse(String token, StoredSums sums) {
     this.token = token;
     this.sums = sums;
-    overall = sums.named("use by " + token);
+    overall = sums.named(USE_BY + token);
+  }
+
+  /** Every token that has tenants, and some others, in the order of their names. */
+  static List<TokenUse> all(StoredSums sums) {
+    return sums.namesFrom(USE_BY).stream()
+        .map(name -> new TokenUse(name.substring(USE_BY.length()), sums))
+        .toList();
+  }
+
+  boolean hasUsedHalfOfItsBytes(Retention limits) {
+    return overall.get(BYTES) >= limits.getTokenBytes() / 2;
+  }
+
+  /** The numbers of the tenants whose bytes it is charged, in order. */
+  int[] tenants() {
+    return sums.named(BYTES_BY + token).all().keySet().intStream().sorted().toArray();
   }
 
   private StoredSums.Sums storedRoomOn(SwitchId on) {
@@ -63,7 +81,7 @@ final class TokenUse {
   }
 
   void setBytes(TenantNumber tenant, long now) {
-    overall.add(BYTES, now - sums.named("bytes by " + token).set(tenant.value(), now));
+    overall.add(BYTES, now - sums.named(BYTES_BY + token).set(tenant.value(), now));
   }
 
   private static TableCounts partOf(Tenant tenant, SwitchId on) {
@@ -109,7 +127,7 @@ final class TokenUse {
   Optional<Blocker> obstacleOn(
       Fabric.Switch on, Tenant counted, Tenant tenant, Policy result, Retention limits) {
     SwitchId id = on.id();
-    long share = Math.ceilDiv((long) on.capacity() * limits.getTokenTablePercent(), 100);
+    long share = shareOf(on, limits);
     int[] now = TableUsage.Table.in(tenant.sliceOn(id));
     int[] then = TableUsage.Table.in(tenant.sliceOn(id, result));
     List<TableUsage.Table> growing =
@@ -119,7 +137,7 @@ final class TokenUse {
     if (share >= on.capacity() || growing.equals(List.of(TableUsage.Table.VERSIONS))) {
       return Optional.empty();
     }
-    TableCounts others = roomOn(id).add(partOf(counted, id), -1);
+    TableCounts others = roomBeside(counted, id);
     Optional<Blocker> found = Optional.empty();
     for (TableUsage.Table table : growing) {
       int index = table.ordinal();
@@ -137,6 +155,44 @@ final class TokenUse {
       }
     }
     return found;
+  }
+
+  /** The same for the table of attachments, with their twins. No sum has those. */
+  Optional<Blocker> obstacleOfTwins(
+      TwinUsage twins,
+      Fabric.Switch on,
+      Tenant counted,
+      Tenant tenant,
+      Policy result,
+      Retention limits) {
+    long share = shareOf(on, limits);
+    if (share >= on.capacity()) {
+      return Optional.empty();
+    }
+    int table = TableUsage.Table.ATTACHMENTS.ordinal();
+    TableCounts plain = roomBeside(counted, on.id());
+    plain.held[table] += tenant.sliceOn(on.id()).size().attachments();
+    plain.least[table] += tenant.committed().sliceOn(on.id()).attachmentFlowCount();
+    return twins
+        .shortageOf(token, (int) share, tenant, result, plain)
+        .map(
+            it -> {
+              String why =
+                  "the tenants of token %s may have %d attachments on %s, which leaves %d, and this change needs %d. One without addresses counts twice beside a rule for IPv6. Give them addresses, delete some, or have --max-token-table-percent raised"
+                      .formatted(token, share, on.id(), it.free(), it.needed());
+              return it.isLasting()
+                  ? Blocker.lasting(Refusal.Reason.QUOTA, why)
+                  : Blocker.passing(Refusal.Reason.QUOTA, why);
+            });
+  }
+
+  private static long shareOf(Fabric.Switch on, Retention limits) {
+    return Math.ceilDiv((long) on.capacity() * limits.getTokenTablePercent(), 100);
+  }
+
+  /** A deleted tenant may still be counted for the token that had it before. */
+  private TableCounts roomBeside(Tenant counted, SwitchId on) {
+    return counted.chargedTo().equals(token) ? roomOn(on).add(partOf(counted, on), -1) : roomOn(on);
   }
 
   private static Optional<Blocker> exceeded(String why) {

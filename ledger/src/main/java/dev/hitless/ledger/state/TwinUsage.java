@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * One switch's table of attachments, with the {@linkplain Generations#ipv6Twins twins}. They depend
@@ -19,16 +20,45 @@ import java.util.Optional;
 record TwinUsage(SwitchId on, Tenants tenants) {
   private static final int TABLE = TableUsage.Table.ATTACHMENTS.ordinal();
 
+  /** The entries that a change needs, and those that are free for it now or after collection. */
+  record Shortage(int needed, int free, boolean isLasting) {}
+
   /** As {@link TableUsage#admit}. */
   Optional<Blocker> admit(int capacity, Tenant tenant, Policy result, TableCounts kept) {
     TableUsage tableUsage = tenants.on(on).tableUsage;
-    if (2L
-            * (tableUsage.use().attachments()
-                + kept.held[TABLE]
-                + result.sliceOn(on).attachmentFlowCount())
-        <= capacity) {
+    if (!mayOverfill(capacity, tableUsage.use().attachments() + kept.held[TABLE], result)) {
       return Optional.empty();
     }
+    return shortage(capacity, tenant, result, tableUsage.with(kept), _ -> true)
+        .map(
+            it ->
+                it.isLasting()
+                    ? Blocker.lasting(Refusal.Reason.TABLE_FULL, describe(it))
+                    : Blocker.passing(Refusal.Reason.TABLE_FULL, describe(it)));
+  }
+
+  /**
+   * The same for one token's share.
+   *
+   * @param plain what that token's tenants hold without their twins, this one's among them
+   */
+  Optional<Shortage> shortageOf(
+      String token, int share, Tenant tenant, Policy result, TableCounts plain) {
+    return mayOverfill(share, plain.held[TABLE], result)
+        ? shortage(share, tenant, result, plain, other -> tenants.tokenOf(other).equals(token))
+        : Optional.empty();
+  }
+
+  private boolean mayOverfill(int room, int taken, Policy result) {
+    return 2L * (taken + result.sliceOn(on).attachmentFlowCount()) > room;
+  }
+
+  private Optional<Shortage> shortage(
+      int capacity,
+      Tenant tenant,
+      Policy result,
+      TableCounts plain,
+      Predicate<TenantNumber> counted) {
     Policy committed = tenant.committed();
     LiveSlice now = LiveSlice.of(on, tenant.live(), committed);
     int needed = entriesOf(tenant.sliceOn(on, result)) - entriesOf(now);
@@ -38,7 +68,7 @@ record TwinUsage(SwitchId on, Tenants tenants) {
     LiveSlice settled = LiveSlice.of(on, List.of(committed), committed);
     int neededAtBest =
         entriesOf(LiveSlice.of(on, List.of(committed, result), committed)) - entriesOf(settled);
-    TableCounts taken = tableUsage.with(kept).add(twinsBeside(tenant.number()), 1);
+    TableCounts taken = twinsBeside(tenant.number(), counted).add(plain, 1);
     int free = Math.max(0, capacity - taken.held[TABLE] - twinsOf(now));
     int freeAtBest = Math.max(0, capacity - taken.least[TABLE] - twinsOf(settled));
     if (needed <= free) {
@@ -46,8 +76,8 @@ record TwinUsage(SwitchId on, Tenants tenants) {
     }
     return Optional.of(
         neededAtBest > freeAtBest
-            ? Blocker.lasting(Refusal.Reason.TABLE_FULL, shortage(freeAtBest, neededAtBest))
-            : Blocker.passing(Refusal.Reason.TABLE_FULL, shortage(free, needed)));
+            ? new Shortage(neededAtBest, freeAtBest, true)
+            : new Shortage(needed, free, false));
   }
 
   /** Whether all that it holds, and keeps for rollbacks, would fit that capacity. */
@@ -55,21 +85,22 @@ record TwinUsage(SwitchId on, Tenants tenants) {
     SwitchTotals totals = tenants.on(on);
     int plain = totals.tableUsage.with(totals.reservations.room()).held[TABLE];
     return 2L * plain <= capacity
-        || plain + twinsBeside(new TenantNumber(0)).held[TABLE] <= capacity;
+        || plain + twinsBeside(new TenantNumber(0), _ -> true).held[TABLE] <= capacity;
   }
 
-  private String shortage(int free, int needed) {
-    return TableUsage.shortage(on, TableUsage.Table.ATTACHMENTS, free, needed)
+  private String describe(Shortage it) {
+    return TableUsage.shortage(on, TableUsage.Table.ATTACHMENTS, it.free(), it.needed())
         + ". One without addresses counts twice beside a rule for IPv6, also beside one that a rollback"
         + " may bring back. See what fills the table: hitless switch show "
         + on;
   }
 
-  /** Those of all other tenants, and of their rollbacks. */
-  private TableCounts twinsBeside(TenantNumber own) {
+  /** Those of the other tenants that count, and of their rollbacks. */
+  private TableCounts twinsBeside(TenantNumber own, Predicate<TenantNumber> counted) {
     var others = new HashSet<>(tenants.on(on).tenants());
     others.addAll(tenants.on(on).reservations.tenants());
     others.remove(own);
+    others.removeIf(counted.negate());
     var twins = new TableCounts();
     for (TenantNumber number : others) {
       Optional<Tenant> unfinished = tenants.findUnfinished(number);

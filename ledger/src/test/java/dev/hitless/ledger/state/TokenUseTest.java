@@ -2,13 +2,19 @@ package dev.hitless.ledger.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.policy.Action;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.IpVersion;
+import dev.hitless.policy.Match;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.ledger.Abort;
 import dev.hitless.wire.ledger.Commit;
 import dev.hitless.wire.ledger.LedgerRecord;
+import dev.hitless.wire.ledger.Progress;
 import dev.hitless.wire.ledger.Retention;
 import dev.hitless.wire.ledger.Step;
 import java.util.List;
@@ -146,6 +152,52 @@ class TokenUseTest extends OneSwitchLedger {
 
     commitAsAna(ACME, rules(1, 2), 0, 0);
     delete(BOLT, 0);
+  }
+
+  @Test
+  void aDeletedTenantKeepsItsHistoryUntilItsTokenNeedsTheRoom() {
+    commitAsAna(ACME, rules(1, 3), 3_000, 0);
+    delete(ACME, 0);
+    finish(ACME);
+    age(120_000, LIMITS);
+    Tenant gone = ledger.tenantOrUnborn(ACME);
+    assertThat(ledger.archive().policyAt(gone, new Version(1))).isPresent();
+
+    commitAsAna(BOLT, Slice.EMPTY, 7_500, 0);
+    delete(BOLT, 0);
+    finish(BOLT);
+    assertThat(boundOn(THIRD, Slice.EMPTY)).isPresent();
+    age(LedgerClock.TICK_MS, LIMITS);
+
+    assertThat(boundOn(THIRD, Slice.EMPTY)).isEmpty();
+    assertThat(ledger.archive().policyAt(gone, new Version(1))).isEmpty();
+    assertThat(ledger.archive().wasDeletedAt(gone, gone.version())).isTrue();
+    assertThat(ledger.archive().provenance(ledger.tenantOrUnborn(BOLT), new Version(1)))
+        .as("the history of a tenant that was deleted lately")
+        .isPresent();
+    commitAsAna(ACME, rules(1, 2), 0, 0);
+    assertThat(ledger.archive().policyAt(ledger.tenantOrUnborn(ACME), gone.version())).isPresent();
+  }
+
+  private void finish(TenantId id) {
+    var progress = Progress.newBuilder().addCollect(1).setCollected(2);
+    ledger.apply(record(id, record -> record.setProgress(progress)));
+    ledger.apply(record(id, record -> record.setProgress(progress.addConfirmed(LEAF.value()))));
+    assertThat(ledger.tenantOrUnborn(id).isUnfinished()).isFalse();
+  }
+
+  @Test
+  void anAttachmentThatTakesTwoEntriesCountsTwice() {
+    var ofIpv6 = new Rule(9, Match.ALL.in(IpVersion.V6), Action.DROP);
+    var second = new Attachment(1, 11, Attachment.NO_MAC);
+    var third = new Attachment(1, 12, Attachment.NO_MAC);
+    assertThat(boundOn(ACME, Slice.of(HOST, second, third))).isEmpty();
+    assertThat(boundOn(ACME, Slice.of(HOST, second, third, ofIpv6))).isPresent();
+
+    commitAsAna(ACME, Slice.of(HOST, second, ofIpv6), 0, 0);
+
+    assertThat(boundOn(BOLT, Slice.of(third))).isEmpty();
+    assertThat(boundOn(BOLT, Slice.of(third, new Attachment(2, 1, Attachment.NO_MAC)))).isPresent();
   }
 
   private LedgerRecord beginAsAna(TenantId tenant, Slice policy, int sourceBytes, long windowMs) {

@@ -28,7 +28,9 @@ public final class Leeway {
         : compiled;
   }
 
-  /** A rollback that keeps the entries of its version, for which there is room, where they serve. */
+  /**
+   * A rollback that keeps the entries of its version, for which there is room, where they serve.
+   */
   static Compiled sparingThoseOf(Policy then, Compiled rollback, Fabric fabric) {
     Policy result = then.after(Sparing.of(rollback.change(), then, fabric), then.version());
     return spared(rollback, new Change(Policy.NONE.differenceTo(result).edits(), true));

@@ -197,7 +197,8 @@ final class Admission {
     if (!call.getBounded() || isConfirmation(call, tenant)) {
       return "";
     }
-    return tenant.chargedTo().isEmpty() || tenant.wasNeverMade()
+    boolean isFree = tenant.isDeleted() && replica.ledger().has(Feature.RELEASED_DELETIONS);
+    return tenant.chargedTo().isEmpty() || tenant.wasNeverMade() || isFree
         ? call.getProvenance().getAuthor()
         : tenant.chargedTo();
   }
