@@ -10,6 +10,7 @@ import dev.hitless.network.apply.KeptCovers;
 import dev.hitless.network.apply.OverwriteException;
 import dev.hitless.network.apply.TenantState;
 import dev.hitless.network.compile.PathLimits;
+import dev.hitless.network.source.Effort;
 import dev.hitless.network.source.KeptEdits;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.NetworkException;
@@ -52,7 +53,9 @@ public final class RollbackCompiler {
     }
     return NetworkCompiler.refusing(
         isAutomatic(call) ? "" : "To go back all the same, " + NetworkCompiler.OVERWRITE,
-        () -> new RollbackCompiler(call, level, files, target).compile(plain));
+        () ->
+            Effort.onStoredFiles(
+                () -> new RollbackCompiler(call, level, files, target).compile(plain)));
   }
 
   private static boolean isAutomatic(Call call) {
@@ -78,7 +81,11 @@ public final class RollbackCompiler {
     }
     TenantState covered = edited.isEmpty() ? then : KeptCovers.addTo(then, files.state(), edited);
     if (!kept.text().equals(then.file()) || !covered.equals(then) || isOutdated()) {
-      return compiledAgain(kept, covered, plain.provenance());
+      Compiled again = compiledAgain(kept, covered, plain.provenance());
+      // An edit that had no room for its exact entries has reserved none for them either.
+      return isAutomatic(call) && !edited.isEmpty() && files.compiledAtOfLast() == 0
+          ? Leeway.sparingThoseOf(then.policy(), again, files.fabric())
+          : again;
     }
     Change policy = EarlierConnections.inRollback(plain.change(), then.file(), files::state);
     return new Compiled(
