@@ -7,6 +7,7 @@ import dev.hitless.client.HitlessClient;
 import dev.hitless.ledger.raft.BackupFile;
 import dev.hitless.wire.api.BackUpRequest;
 import dev.hitless.wire.api.Backup;
+import dev.hitless.wire.api.ClusterStatus;
 import dev.hitless.wire.api.GetClusterRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import java.io.IOException;
@@ -15,6 +16,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -32,6 +35,7 @@ import picocli.CommandLine.Option;
     })
 public final class BackupCommand extends AdminCommand implements Runnable {
   private static final Duration PATIENCE = Duration.ofMinutes(10);
+  private static final Set<String> HOLDS_OF_A_GOOD_LEDGER = Set.of("OPERATOR", "RESTORING");
 
   @Option(
       names = "--to",
@@ -112,12 +116,21 @@ public final class BackupCommand extends AdminCommand implements Runnable {
                 controller, controller.call(OperatorGrpc.getBackUpMethod(), request, PATIENCE));
     String name = String.valueOf(Path.of(backup.getDirectory()).getFileName());
     String time = name.substring(0, name.indexOf('Z') + 1);
+    boolean isSetApart = Files.isDirectory(to) && mayBeBehind(controller);
     Path file =
         new BackupFetch(controller, backup.getController(), name, new ProgressLine(err()))
             .saveIn(
                 earlier.folder(),
-                history -> Files.isDirectory(to) ? earlier.placeForNext(time, history) : to);
-    if (keep != null) {
+                history ->
+                    isSetApart
+                        ? earlier.placeForHeld(time, history)
+                        : Files.isDirectory(to) ? earlier.placeForNext(time, history) : to);
+    if (isSetApart) {
+      err()
+          .println(
+              "warning: the cluster is held or doesn't answer, and its ledger may lack commits that"
+                  + " earlier backups have. So this one is named apart, and no backup was deleted");
+    } else if (keep != null) {
       deleteOlder(controller, earlier, file, keep);
     }
     print(
@@ -125,14 +138,26 @@ public final class BackupCommand extends AdminCommand implements Runnable {
         () -> "Backed up from %s to %s, and verified.".formatted(backup.getController(), file));
   }
 
+  /**
+   * Ask once the copy is made. If a hold has ended by then, an operator has accepted the ledger.
+   */
+  private static boolean mayBeBehind(HitlessClient controller) {
+    return meetsOrIsUnknown(
+        controller,
+        status ->
+            status.hasHold() && !HOLDS_OF_A_GOOD_LEDGER.contains(status.getHold().getCause()));
+  }
+
+  private static boolean meetsOrIsUnknown(HitlessClient controller, Predicate<ClusterStatus> test) {
+    return controller
+        .call(OperatorGrpc.getGetClusterMethod(), GetClusterRequest.getDefaultInstance())
+        .handle((status, failure) -> failure != null || test.test(status))
+        .join();
+  }
+
   private void deleteOlder(HitlessClient controller, EarlierBackups earlier, Path newest, int kept)
       throws IOException {
-    boolean mayLackCommits =
-        controller
-            .call(OperatorGrpc.getGetClusterMethod(), GetClusterRequest.getDefaultInstance())
-            .handle((status, failure) -> failure != null || status.hasHold())
-            .join();
-    if (mayLackCommits) {
+    if (meetsOrIsUnknown(controller, ClusterStatus::hasHold)) {
       err().println("warning: no backup was deleted, since the cluster is held or doesn't answer");
       return;
     }
@@ -140,7 +165,7 @@ public final class BackupCommand extends AdminCommand implements Runnable {
     if (spared > 0) {
       err()
           .printf(
-              "warning: --keep leaves %d in %s that are of another cluster, from before a restore, or unreadable. Delete those when you no longer need them%n",
+              "warning: --keep leaves %d in %s that are of another cluster, from before a restore, of a held ledger, or unreadable. Delete those when you no longer need them%n",
               spared, earlier.folder());
     }
   }

@@ -23,8 +23,13 @@ import java.util.stream.Stream;
 record EarlierBackups(Path folder, List<Saved> backups) {
   private static final DateTimeFormatter TIME =
       DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss.SSS'Z'");
+
+  /** Before the usual name, so that it sorts first. */
+  private static final String HELD = "held-";
+
   private static final Pattern NAME =
-      Pattern.compile("hitless-(\\d{8}T\\d{6}\\.\\d{3}Z)(?:-([0-9a-f]{16}-\\d+))?\\.zip");
+      Pattern.compile(
+          "(?:" + HELD + ")?hitless-(\\d{8}T\\d{6}\\.\\d{3}Z)(?:-([0-9a-f]{16}-\\d+))?\\.zip");
 
   private static final Pattern DRAFT =
       Pattern.compile("\\.(\\d{8}T\\d{6}\\.\\d{3}Z\\.fetching|verifying\\d+)");
@@ -33,7 +38,11 @@ record EarlierBackups(Path folder, List<Saved> backups) {
   private static final Duration ABANDONED_AFTER = Duration.ofDays(1);
 
   /** Releases before 0.4 put no history in the name. */
-  record Saved(Path file, String time, Optional<String> history) {}
+  record Saved(Path file, String time, Optional<String> history) {
+    boolean isOfAHeldLedger() {
+      return String.valueOf(file.getFileName()).startsWith(HELD);
+    }
+  }
 
   static EarlierBackups in(Path folder) throws IOException {
     try (Stream<Path> files = Files.list(folder)) {
@@ -62,6 +71,11 @@ record EarlierBackups(Path folder, List<Saved> backups) {
     return folder.resolve("hitless-" + later + "-" + history + ".zip");
   }
 
+  /** For a ledger that may lack what the others hold. It must not pass for the newest. */
+  Path placeForHeld(String time, String history) {
+    return folder.resolve(HELD + placeForNext(time, history).getFileName());
+  }
+
   /**
    * A new backup stands in only for those of its own history. Any other may be the last copy of
    * what it holds.
@@ -73,7 +87,7 @@ record EarlierBackups(Path folder, List<Saved> backups) {
     int newer = 1;
     int spared = 0;
     for (Saved old : backups) {
-      if (old.history().isPresent() && !old.history().equals(history)) {
+      if (old.isOfAHeldLedger() || (old.history().isPresent() && !old.history().equals(history))) {
         spared++;
       } else if (newer < kept) {
         newer++;

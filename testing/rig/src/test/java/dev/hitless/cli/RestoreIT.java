@@ -34,6 +34,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -127,6 +128,32 @@ class RestoreIT {
     assertThat(route(LOST, 1).getTenantNumber())
         .isNotIn(
             lostNumber, later.getTenantNumber(), moved.getTenantNumber(), same.getTenantNumber());
+  }
+
+  @Test
+  void aLedgerThatAwaitsARestoreMakesNoNewestBackup() throws IOException {
+    Path folder = scratch.resolve("hourly");
+    String timer = "backup --keep 2 --to " + folder + "/";
+    route(MOVED, 1);
+    Path older = backUp();
+    route(MOVED, 2);
+    lab.run(timer).succeeded();
+    Path good = lastIn(folder);
+
+    restoreFrom(older, "-");
+    lab.run(timer).succeeded();
+    assertThat(lastIn(folder)).isEqualTo(good);
+    assertThat(folder).isDirectoryContaining("glob:**/held-hitless-*.zip");
+
+    lab.run("restore --confirm").succeeded();
+    lab.run(timer).succeeded();
+    assertThat(lastIn(folder)).isGreaterThan(good);
+  }
+
+  private static Path lastIn(Path folder) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.max(Path::compareTo).orElseThrow();
+    }
   }
 
   /** Each tenant's journeys, leaving out those that are as its last. */
