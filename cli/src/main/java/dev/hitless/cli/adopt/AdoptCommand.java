@@ -180,20 +180,23 @@ public final class AdoptCommand extends OperatorCommand {
     OldFabric old = dumps.of(session().fabric());
     List<String> tenants = new TenantNames(names).resolve(session());
     Set<Finding.Kind> kinds = accepted.and(Finding.Kind.UNCARRIED);
+    CoveringGuards guards = CoveringGuards.read(session());
     var batches = new Batches(err(), "tenants compared", tenants.size());
     return TenantReport.print(
         this,
         batches.map(
-            tenants, tenant -> TenantReport.orFailure(tenant, () -> compared(tenant, old, kinds))),
+            tenants,
+            tenant -> TenantReport.orFailure(tenant, () -> compared(tenant, old, guards, kinds))),
         false);
   }
 
-  private TenantReport compared(String tenant, OldFabric old, Set<Finding.Kind> accepted) {
+  private TenantReport compared(
+      String tenant, OldFabric old, CoveringGuards guards, Set<Finding.Kind> accepted) {
     Policy policy =
         PolicyReader.whole(ClusterSession.itemsOf(session().policy(tenant, null, true)));
-    List<Finding> findings =
-        Stream.concat(Comparison.of(old, policy).stream(), Comparison.ofIpv6(policy).stream())
-            .toList();
+    var findings = new ArrayList<>(guards.findingsOf(tenant, old, policy));
+    findings.addAll(Comparison.of(old, policy));
+    Comparison.ofIpv6(policy).ifPresent(findings::add);
     return TenantReport.judged(tenant, "can move", findings, accepted);
   }
 

@@ -82,13 +82,14 @@ final class TenantMover {
     for (List<String> batch : tenants.stream().gather(Gatherers.windowFixed(BATCH)).toList()) {
       var old = new OldFabric(fabric, shell::dump);
       var workingFabric = new WorkingFabric(command.session(), fabric);
+      CoveringGuards guards = CoveringGuards.read(command.session());
       reports.addAll(
           write(
               batches.map(
                   batch,
                   tenant ->
                       TenantReport.orFailure(
-                          tenant, () -> check(tenant, old, workingFabric, accepted)))));
+                          tenant, () -> check(tenant, old, workingFabric, guards, accepted)))));
     }
     return TenantReport.print(
         command, isToHitless() ? reports : withFormerEdges(fabric, reports), hasWritten);
@@ -167,7 +168,11 @@ final class TenantMover {
   }
 
   private TenantReport check(
-      String tenant, OldFabric old, WorkingFabric workingFabric, Set<Finding.Kind> accepted) {
+      String tenant,
+      OldFabric old,
+      WorkingFabric workingFabric,
+      CoveringGuards guards,
+      Set<Finding.Kind> accepted) {
     boolean isToHitless = isToHitless();
     TenantPolicy stored = command.session().policy(tenant, null, !isToHitless);
     Policy policy = PolicyReader.whole(ClusterSession.itemsOf(stored));
@@ -188,7 +193,11 @@ final class TenantMover {
     if (fault.isPresent()) {
       return TenantReport.failed(tenant, "hitless can't carry it yet: " + fault.get());
     }
-    List<Finding> findings = changesNothing(policy) ? List.of() : findingsOf(old, policy);
+    var findings = new ArrayList<Finding>();
+    if (!changesNothing(policy)) {
+      findings.addAll(guards.findingsOf(tenant, old, policy));
+      findings.addAll(findingsOf(old, policy));
+    }
     TenantReport report = TenantReport.judged(tenant, "", findings, accepted);
     if (report.isDone()) {
       // A flow that can't be followed may track connections too.

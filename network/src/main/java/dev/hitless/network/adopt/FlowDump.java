@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /**
  * One switch's flows and groups, as {@code ovs-ofctl dump-flows} and {@code dump-groups} print
- * them.
+ * them, and the settings of its ports.
  */
 public final class FlowDump {
   private static final String ACTIONS = "actions=";
@@ -32,6 +32,7 @@ public final class FlowDump {
   private final String file;
   private final Map<Integer, OldTable> tables = new HashMap<>();
   private final Map<Long, List<List<OldAction>>> groups = new HashMap<>();
+  private final PortSettings ports = new PortSettings();
   private boolean hasExpiringFlows;
 
   private FlowDump(String file) {
@@ -51,7 +52,9 @@ public final class FlowDump {
     int number = 0;
     for (Iterator<String> lines = text.lines().iterator(); lines.hasNext(); ) {
       number++;
-      String line = withoutDecoration(lines.next());
+      String whole = lines.next();
+      dump.ports.read(whole);
+      String line = withoutDecoration(whole);
       String lower = line.toLowerCase(Locale.ROOT);
       try {
         if (lower.contains(STEERING_COOKIE) && STEERING.matcher(lower).find()) {
@@ -118,6 +121,10 @@ public final class FlowDump {
 
   String file() {
     return file;
+  }
+
+  PortSettings ports() {
+    return ports;
   }
 
   Stream<OldFlow> flows() {

@@ -28,7 +28,6 @@ enum HeaderField {
   IN_PORT(16, "in_port"),
   ETH_SRC(48, "dl_src", "eth_src"),
   VLAN_TCI(16, "vlan_tci"),
-  TTL(8, "nw_ttl"),
   TUNNEL_ID(64, "tun_id", "tunnel_id"),
   CT_STATE(32, "ct_state"),
   CT_ZONE(16, "ct_zone"),

@@ -13,8 +13,6 @@ import java.util.List;
 
 /** One address or prefix of an attachment. */
 record HostAddress(Port port, Attachment attachment, Prefix prefix) {
-  private static final int USUAL_TTL = 64;
-
   static List<HostAddress> allOf(Policy policy) {
     return allOf(policy, IpVersion.V4);
   }
@@ -57,7 +55,7 @@ record HostAddress(Port port, Attachment attachment, Prefix prefix) {
   }
 
   private static Header entering(Port port, FieldBits tag) {
-    return Header.UNKNOWN.arrivingAt(port.number()).with(HeaderField.TTL.is(USUAL_TTL), tag);
+    return Header.UNKNOWN.arrivingAt(port.number()).with(tag);
   }
 
   /** Whether it is known to send straight to that host, and not to a router. */

@@ -76,6 +76,10 @@ final class OldWalk {
       this.packets = packets;
     }
 
+    int inPort() {
+      return (int) header.value(HeaderField.IN_PORT);
+    }
+
     Position hitting(OldFlow flow, int some) {
       Position next = narrowedTo(some);
       next.last = new Hit(flow, header, last);
@@ -133,11 +137,19 @@ final class OldWalk {
   }
 
   private List<Branch> from(SwitchId entry, Header header, int packets) {
-    lookUp(new Position(entry, old.dumpOf(entry), header, packets), 0, null);
+    enter(new Position(entry, old.dumpOf(entry), header, packets));
     while (!arrivedCopies.isEmpty()) {
-      lookUp(arrivedCopies.remove(), 0, null);
+      enter(arrivedCopies.remove());
     }
     return branches;
+  }
+
+  private void enter(Position here) {
+    if (here.dump.ports().receives(here.inPort())) {
+      lookUp(here, 0, null);
+    } else {
+      end(here, Fate.DROPPED, null);
+    }
   }
 
   private void lookUp(Position from, int table, @Nullable Todo then) {
@@ -235,7 +247,7 @@ final class OldWalk {
   /** Returns whether the caller is to go on with the rest. */
   private boolean take(Position here, OldAction action, Todo rest) {
     OldFlow flow = rest.flow();
-    int inPort = (int) here.header.value(HeaderField.IN_PORT);
+    int inPort = here.inPort();
     switch (action) {
       case OldAction.Write(FieldBits bits) -> {
         here.header = here.header.with(bits);
@@ -294,7 +306,9 @@ final class OldWalk {
   }
 
   private boolean send(Position here, OldFlow flow, int port) {
-    if (edgePorts != null) {
+    if (!here.dump.ports().forwards(here.inPort(), port)) {
+      return true;
+    } else if (edgePorts != null) {
       // A copy goes its way at once, as a later action may be one that can't be followed.
       spend(1);
       if (port >= 1 && port <= Port.HIGHEST) {
@@ -348,7 +362,7 @@ final class OldWalk {
       if (edgePorts == null) {
         next.hops = from.hops + 1;
         next.steps = from.steps;
-        lookUp(next, 0, null);
+        enter(next);
       } else {
         // Copies count no hops, so a flood round a loop ends where it has been before.
         arrivedCopies.add(next);

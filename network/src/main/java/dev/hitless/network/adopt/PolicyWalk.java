@@ -5,6 +5,7 @@ import dev.hitless.policy.Condition;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Groups;
 import dev.hitless.policy.IpVersion;
+import dev.hitless.policy.Match;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Rule;
@@ -49,21 +50,23 @@ final class PolicyWalk {
   /** The packets that have each fate. */
   Map<Fate, Integer> fatesOf(Port entry, Header header, int packets) {
     var fates = new LinkedHashMap<Fate, Integer>();
-    lookUp(
-        new Visit(entry.switchId(), entry.number(), Action.Output.KEEP_DSCP, 0),
-        header,
-        packets,
-        fates);
+    lookUp(entering(entry), header, packets, fates);
     return fates;
+  }
+
+  /** Those of the packets that match where they enter. */
+  int matching(Match match, Port entry, Header header, int packets) {
+    return meetingAll(match.conditions(), entering(entry), header, packets);
+  }
+
+  private static Visit entering(Port entry) {
+    return new Visit(entry.switchId(), entry.number(), Action.Output.KEEP_DSCP, 0);
   }
 
   private void lookUp(Visit visit, Header header, int packets, Map<Fate, Integer> fates) {
     int left = packets;
     for (Unpacked rule : visit.hops() > MAX_HOPS ? List.<Unpacked>of() : rulesOn(visit.at())) {
-      int taken = left;
-      for (int i = 0; taken != PacketSets.NONE && i < rule.conditions().size(); i++) {
-        taken = sets.and(taken, meeting(rule.conditions().get(i), visit, header));
-      }
+      int taken = meetingAll(rule.conditions(), visit, header, left);
       if (taken != PacketSets.NONE) {
         take(rule.action(), visit, header, taken, fates);
         left = sets.minus(left, taken);
@@ -112,6 +115,14 @@ final class PolicyWalk {
       case Action.Output _, Action.Drop _, Action.ToLabel _ ->
           fates.merge(Fate.DROPPED, packets, sets::or);
     }
+  }
+
+  private int meetingAll(List<Condition> conditions, Visit visit, Header header, int packets) {
+    int left = packets;
+    for (int i = 0; left != PacketSets.NONE && i < conditions.size(); i++) {
+      left = sets.and(left, meeting(conditions.get(i), visit, header));
+    }
+    return left;
   }
 
   private int meeting(Condition asked, Visit visit, Header header) {

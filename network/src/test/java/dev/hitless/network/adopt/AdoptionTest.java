@@ -5,18 +5,24 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.code_intelligence.jazzer.api.FuzzedDataProvider;
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.network.compile.Compiler;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.Condition;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
+import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Validation;
 import dev.hitless.policy.Version;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -157,6 +163,8 @@ class AdoptionTest {
           table=1,udp actions=group:5                                | group 5, which the dump lacks
           table=1,udp actions=resubmit(,1)                           | a loop
           table=1,udp,nw_ecn=1 actions=output:49                     | matches nw_ecn
+          table=1,udp,nw_ttl=255 actions=output:49                   | matches nw_ttl
+          table=1,udp,nw_ttl=64 actions=output:49                    | matches nw_ttl
           table=1,udp,nw_frag=yes actions=output:49                  | matches nw_frag=yes
           table=1,udp,nw_frag=no actions=output:49                   | matches nw_frag=no
           table=1,udp,tp_dst=1/1 actions=output:49                   | these bits of tp_dst
@@ -388,6 +396,49 @@ class AdoptionTest {
         .asString()
         .startsWith(
             "different: a:5: TCP from port 31337 to port 5432, sent by 10.0.0.1 at a:1 to 10.0.0.2, is dropped");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1 protected;49 protected, true",
+    "1 protected;50 protected, false",
+    "49 no-forward, true",
+    "1 no-receive, true",
+    "49 no-receive, true",
+    "50 no-forward;50 no-receive, false"
+  })
+  void whatAPortsSettingDropsIsFoundAndNotImported(String settings, boolean drops) {
+    String dump = ON_A + "# port " + settings.replace(";", "\n# port ");
+
+    assertThat(Comparison.of(old(dump), policyOf(importOf(ON_A).policy())))
+        .filteredOn(each -> each.toString().matches("(?s)different.*is dropped by the old.*"))
+        .hasSizeBetween(drops ? 1 : 0, drops ? 2 : 0);
+    assertThat(importOf(dump).policy().equals(importOf(ON_A).policy())).isNotEqualTo(drops);
+    assertThat(importOf(dump).findings()).noneMatch(AdoptionTest::isDifferent);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5432, output:49, 1", "22, output:49, 0", "5432, NORMAL, 1"})
+  void aGuardIsFoundIfTheOldFlowsMayPassWhatItDenies(int port, String action, int findings) {
+    Match denied =
+        Match.of(
+            List.of(
+                Condition.of(MatchField.IP_PROTO, Match.TCP),
+                Condition.of(MatchField.IP_DST, Prefix.parse("10.0.0.2/32")),
+                Condition.of(MatchField.DST_PORT, port)));
+    OldFabric old = old(ON_A.replace("output:49", action));
+
+    assertThat(GuardCheck.of(old, compiled(ENDPOINTS), Map.of("sql", List.of(denied))))
+        .hasSize(findings)
+        .allSatisfy(
+            each -> assertThat(each).asString().startsWith("different: ").contains("guard sql"));
+  }
+
+  @Test
+  void aPacketThatNeedsItsTimeToLiveOnALinkIsFound() {
+    List<Finding> findings = Comparison.of(old(ON_A), policyOf(importOf(ON_A).policy()));
+
+    KnownBug.shows("TO1", "not to be empty", () -> assertThat(findings).isNotEmpty());
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.hitless.lab.JsonFiles;
 import dev.hitless.lab.Waiting;
 import dev.hitless.lab.hosts.HostsTour;
 import dev.hitless.lab.process.Ports;
+import dev.hitless.openflow.ovs.PrivateOvs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -396,10 +397,75 @@ class AdoptionIT {
     assertThat(portThreeIsServed()).isTrue();
   }
 
+  @Test
+  void noStepPassesOverAGuardOrAPortsSetting() throws IOException {
+    startHitless();
+    prepareAndImport();
+    apply("shop.json", Files.readString(scratch.resolve("shop.json")));
+    adopt("move", "shop").succeeded();
+
+    hitless("guard", "add", "other", "--everything", "--tenants=lab").succeeded();
+    hitless("guard", "add", "smb", "--protocol=tcp", "--ports=445").succeeded();
+    assertThat(adopt("back", "shop").exitedWith(3))
+        .contains("to port 445", "the guard smb")
+        .doesNotContain("the guard other");
+    assertThat(adopt("compare", "shop").exitedWith(3)).contains("the guard smb");
+    hitless("guard", "remove", "smb").succeeded();
+    adopt("back", "shop").succeeded();
+
+    fabric.ofctl("leaf-1", "mod-port br0 49 no-forward");
+    assertThat(adopt("compare", "shop").exitedWith(3)).contains("dropped by the old flows");
+    fabric.ofctl("leaf-1", "mod-port br0 49 forward");
+    fabric.ofctl("spine", "mod-port br0 2 no-receive");
+    assertThat(adopt("compare", "shop").exitedWith(3)).contains("dropped by the old flows");
+    fabric.ofctl("spine", "mod-port br0 2 receive");
+    fabric.ovs("leaf-1").vsctl("set", "port", "p1", "protected=true");
+    adopt("compare", "shop").succeeded();
+    fabric.ovs("leaf-1").vsctl("set", "port", "p49", "protected=true");
+    assertThat(adopt("move", "shop").exitedWith(3)).contains("dropped by the old flows");
+  }
+
+  @Test
+  void aMachineKeepsItsPortOnABridgeThatIsMadeAnewAndWhenItGetsAnId() throws IOException {
+    plugIn("");
+    startHitless();
+    prepare();
+    String shop = endpoints("shop", 1).replace("leaf-1, port: 1", "leaf-1, port: 3");
+    apply("shop.yaml", shop + "rules: [allow: {from: any, to: any, replies: false}]");
+    adopt("finish", "shop", "--accept=different,unknown,uncarried").succeeded();
+    await().atMost(PATIENCE).until(this::portThreeIsServed);
+    PrivateOvs leaf = fabric.ovs("leaf-1");
+    leaf.vsctl("del-port", "to-hitless");
+    assertThat(adopt("status").exitedWith(3)).contains("leaf-1");
+
+    fabric.launch("keep", new ProcessBuilder("sh", "-c", via + " keep", "sh", "leaf-1"));
+    String type = leaf.vsctl("get", "bridge", "br0", "datapath_type").strip();
+    leaf.vsctl("del-br", "br0");
+    leaf.vsctl(
+        "add-br br0 -- set bridge br0 fail_mode=secure datapath_type=".concat(type).split(" "));
+    leaf.vsctl("add-port br0 p49 -- set interface p49 ofport_request=49".split(" "));
+    await()
+        .atMost(PATIENCE)
+        .until(() -> !leaf.vsctl("list-ports", "hitless").contains("hitless-3"));
+    plugIn("");
+    await().atMost(PATIENCE).until(this::portThreeIsServed);
+
+    leaf.vsctl("set", "interface", "vnet0", "external_ids:iface-id=vm-1");
+    await().atMost(PATIENCE).until(() -> leaf.vsctl("list", "interface").contains("adopted-vm-1"));
+    await().atMost(PATIENCE).during(Duration.ofSeconds(3)).until(this::portThreeIsServed);
+
+    plugIn("");
+    await().atMost(PATIENCE).during(Duration.ofSeconds(6)).until(() -> !portThreeIsServed());
+    plugIn("vm-1");
+    await().atMost(PATIENCE).until(this::portThreeIsServed);
+  }
+
+  /** With no id, if that is empty. */
   private void plugIn(String id) throws IOException {
     fabric.ovs("leaf-1").vsctl("--if-exists", "del-port", "vnet0");
     String adding = "add-port br0 vnet0 -- set interface vnet0 type=dummy ofport_request=3";
-    fabric.ovs("leaf-1").vsctl((adding + " external_ids:iface-id=" + id).split(" "));
+    String naming = id.isEmpty() ? "" : " external_ids:iface-id=" + id;
+    fabric.ovs("leaf-1").vsctl((adding + naming).split(" "));
   }
 
   private boolean portThreeIsServed() throws IOException {
