@@ -46,10 +46,7 @@ final class RollbackReservations {
       return room;
     }
     LiveSlice live = tenant.sliceOn(on);
-    Slice unheld = reserved;
-    for (Slice generation : live.generations()) {
-      unheld = unheld.minus(generation);
-    }
+    Slice unheld = notIn(live, reserved);
     for (TableUsage.Table table : TableUsage.TABLES) {
       boolean rows = table == TableUsage.Table.VERSIONS;
       boolean stays = !tenant.committed().sliceOn(on).isEmpty();
@@ -60,7 +57,16 @@ final class RollbackReservations {
     return room;
   }
 
-  /** A tenant may use its own, since any commit of its own ends the window. */
+  /** The flow entries that no row has. */
+  static Slice notIn(LiveSlice live, Slice reserved) {
+    Slice unheld = reserved.asFlows();
+    for (Slice generation : live.generations()) {
+      unheld = unheld.minus(generation);
+    }
+    return unheld;
+  }
+
+  /** A tenant may use its own, since a commit of its own ends the window or reserves anew. */
   TableCounts roomKeptFrom(Tenant tenant) {
     return new TableCounts()
         .add(total, 1)
@@ -81,6 +87,14 @@ final class RollbackReservations {
         .filter(key -> key.intValue() != tenant.number().value())
         .map(key -> Attachment.portOf((int) (key >>> Integer.SIZE)))
         .toList();
+  }
+
+  /** Whether any VLAN of that port is kept for another tenant. */
+  boolean keepsPortFrom(Tenant tenant, int port) {
+    long first = (long) new Attachment(port, 1, Attachment.NO_MAC).place() << Integer.SIZE;
+    long past = first + ((long) Attachment.UNTAGGED << Integer.SIZE);
+    return places.subSet(first, past).stream()
+        .anyMatch(key -> key.intValue() != tenant.number().value());
   }
 
   /** The tenants for which that port and VLAN are kept. */

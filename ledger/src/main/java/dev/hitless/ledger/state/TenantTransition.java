@@ -194,6 +194,9 @@ final class TenantTransition {
       ledger.abandonedRollbacks().remove(tenant.id());
     }
     ledger.noteAdded(wave, tenant.committed());
+    if (ledger.has(Feature.PEER_CONSENTS)) {
+      ledger.peerConsents().onCommit(tenant, wave);
+    }
     Tenant committed =
         tenant.committing(
             wave,
@@ -204,7 +207,9 @@ final class TenantTransition {
     tenants.putOff(
         Math.max(wave.touched().size(), wave.result().edgeCount()),
         () -> countAndStore(tenant, wave, committed));
-    return committed;
+    return ledger.has(Feature.MISSED_TENURES)
+        ? committed.notingMissedTenures(wave, record, ledger.marks().newest())
+        : committed;
   }
 
   /** A tenant that has just committed is unfinished, so nobody reads its slices from the store. */

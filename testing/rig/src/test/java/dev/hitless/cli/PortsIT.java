@@ -3,8 +3,11 @@ package dev.hitless.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.hitless.client.HitlessClient;
 import dev.hitless.openflow.frame.Probe;
 import dev.hitless.openflow.ovs.PrivateOvs;
+import dev.hitless.wire.api.GetTenantRequest;
+import dev.hitless.wire.api.OperatorGrpc;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,6 +75,60 @@ class PortsIT {
       run("delete shop --wait collected --timeout 2m").succeeded();
       run("apply --timeout 2m -f " + scratch.resolve("shop.yaml")).succeeded();
       awaitServing("lodger");
+    }
+  }
+
+  @Test
+  void aBarredAttachmentIsShownToItsTenantAloneAndATwinOfAnInterfaceToAll() throws IOException {
+    try (var lab = new TestLab(scratch, "lab")) {
+      startWithShop(lab);
+      run("delete shop --wait collected --timeout 2m").succeeded();
+      vsctl(lab, "del-port vault");
+      plug(lab, "lodger", 102);
+      vsctl(lab, "set interface lodger external_ids:iface-id=guest");
+      String bank = NETWORK.replace("shop", "bank").replace("vlan: 10", "vlan: 11");
+      run("apply --timeout 2m -f " + Files.writeString(scratch.resolve("bank.yaml"), bank))
+          .succeeded();
+      awaitServing("iface-id:guest");
+      run("delete bank --wait collected --timeout 2m").succeeded();
+
+      run("rollback shop --to 1 --timeout 2m").succeeded();
+      run("rollback bank --to 1 --timeout 2m").succeeded();
+
+      awaitShown("switch show s1", "s1 port 102 is up. It doesn't serve VLAN 10");
+      assertThat(run("status").out()).contains("It doesn't serve VLAN 10");
+      assertThat(run("status shop").succeeded())
+          .contains("port 102 is closed")
+          .doesNotContain("guest");
+      assertThat(run("status bank").succeeded()).doesNotContain("port 102");
+      assertThat(run(TRACE).exitedWith(5)).contains("port 102 is closed");
+
+      plug(lab, "twin", 103);
+      vsctl(lab, "set interface twin external_ids:iface-id=guest");
+      awaitShown("status bank", "Its iface-id is also on twin");
+    }
+  }
+
+  @Test
+  void anEarlierVersionShowsNothingOfWhoeverHasItsPortsNow() throws IOException {
+    try (var lab = new TestLab(scratch, "lab")) {
+      startWithShop(lab);
+      run("delete shop --wait collected --timeout 2m").succeeded();
+      Path bank = Files.writeString(scratch.resolve("bank.yaml"), NETWORK.replace("shop", "bank"));
+      run("apply --timeout 2m -f " + bank).succeeded();
+      awaitServing("vault");
+      vsctl(lab, "del-port vault");
+      awaitShown("status bank", "its interface vault is gone");
+
+      try (HitlessClient client = lab.file().client()) {
+        var earlier = GetTenantRequest.newBuilder().setTenant("shop").setVersion(1).build();
+        assertThat(
+                client
+                    .call(OperatorGrpc.getGetTenantMethod(), earlier)
+                    .join()
+                    .getTroubledPortsList())
+            .isEmpty();
+      }
     }
   }
 

@@ -1,7 +1,8 @@
 package dev.hitless.controller.server.service;
 
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
-import static java.util.stream.Collectors.toSet;
+import static java.util.stream.Collectors.toMap;
 
 import dev.hitless.controller.server.access.Principal;
 import dev.hitless.controller.server.stream.AgentConnection;
@@ -10,6 +11,7 @@ import dev.hitless.policy.Attachment;
 import dev.hitless.policy.InterfaceIds;
 import dev.hitless.policy.Peering;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.api.PortStatus;
 import dev.hitless.wire.api.PortStatus.State;
@@ -20,7 +22,7 @@ import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
+import java.util.Map;
 
 /**
  * What the connected agents have last said of their edge ports, in words. The name of an interface
@@ -29,6 +31,7 @@ import java.util.Set;
 public record PortStatuses(ConnectedAgents agents) {
   private static final int MAX_ALARMS = 10;
   private static final int MAX_PER_TENANT = 10_000;
+  private static final String IN_DOUBT = "(unknown)";
 
   public void addMeters(MeterRegistry meters) {
     for (State state : EnumSet.complementOf(EnumSet.of(State.UNRECOGNIZED))) {
@@ -60,12 +63,18 @@ public record PortStatuses(ConnectedAgents agents) {
     var found = new ArrayList<PortStatus>();
     for (SwitchId id : policy.switches()) {
       List<PortStatus> troubled =
-          reported(id).stream().filter(port -> port.getState() != State.UP).toList();
+          reported(id).stream()
+              .map(port -> seenFrom(policy.sliceOn(id), port))
+              .filter(port -> port.getState() != State.UP || port.getUnservedTwinsCount() > 0)
+              .toList();
       if (!troubled.isEmpty()) {
-        Set<Integer> own =
-            policy.sliceOn(id).attachments().stream().map(Attachment::port).collect(toSet());
+        Map<Integer, List<Attachment>> own =
+            policy.sliceOn(id).attachments().stream().collect(groupingBy(Attachment::port));
         troubled.stream()
-            .filter(port -> own.contains(port.getPort()))
+            .filter(
+                port ->
+                    own.getOrDefault(port.getPort(), List.of()).stream()
+                        .anyMatch(each -> isAbout(each, port)))
             .limit(MAX_PER_TENANT - found.size())
             .forEach(port -> found.add(worded(id, port.toBuilder().clearNumberHeldBy().build())));
       }
@@ -77,16 +86,28 @@ public record PortStatuses(ConnectedAgents agents) {
   List<String> upInterfacesOf(Policy policy) {
     var found = new ArrayList<String>();
     for (SwitchId id : policy.switches()) {
-      Set<Integer> working =
+      Map<Integer, PortStatus> working =
           reported(id).stream()
               .filter(port -> port.getState() == State.UP || port.getState() == State.DEGRADED)
-              .map(PortStatus::getPort)
-              .collect(toSet());
-      policy.sliceOn(id).attachments().stream()
-          .filter(each -> !each.interfaceId().isEmpty() && working.contains(each.port()))
+              .collect(toMap(PortStatus::getPort, port -> port, (first, _) -> first));
+      policy
+          .sliceOn(id)
+          .attachmentsWithIds()
+          .filter(each -> working.get(each.port()) instanceof PortStatus up && isAbout(each, up))
           .forEach(each -> found.add(id + "/" + each.interfaceId()));
     }
     return found;
+  }
+
+  /** Not if it names another interface by its id, as a report that is late may. */
+  private static boolean isAbout(Attachment attachment, PortStatus port) {
+    String name = port.getInterface();
+    boolean namesAnId =
+        port.getPort() >= InterfaceIds.FIRST_PORT
+            && (name.startsWith("iface-id:") || Peering.isId(name));
+    return !namesAnId
+        || name.replaceFirst("^iface-id:(" + InterfaceIds.OF_A_PATCH + ")?", "")
+            .equals(attachment.interfaceId());
   }
 
   /** The missing ones first. A port without a carrier is no alarm: its machine may be off. */
@@ -97,7 +118,10 @@ public record PortStatuses(ConnectedAgents agents) {
     var troubled = new ArrayList<PortStatus>();
     for (AgentConnection agent : agents.all()) {
       agent.edgePorts().stream()
-          .filter(port -> port.getState() != State.UP && port.getState() != State.DOWN)
+          .filter(
+              port ->
+                  port.getBarredVlansCount() > 0
+                      || (port.getState() != State.UP && port.getState() != State.DOWN))
           .forEach(
               port -> troubled.add(port.toBuilder().setSwitch(agent.switchId().value()).build()));
     }
@@ -114,6 +138,26 @@ public record PortStatuses(ConnectedAgents agents) {
 
   private List<PortStatus> reported(SwitchId id) {
     return agents.find(id).map(AgentConnection::edgePorts).orElse(List.of());
+  }
+
+  /** A port is closed to a tenant that it bars, and its other tenants hear nothing of that. */
+  private static PortStatus seenFrom(Slice own, PortStatus port) {
+    if (port.getBarredVlansCount() == 0) {
+      return port;
+    }
+    return port.getBarredVlansList().stream().anyMatch(vlan -> hasAttachment(own, port, vlan))
+        ? PortStatus.newBuilder()
+            .setPort(port.getPort())
+            .setState(State.MISSING)
+            .setInterface(IN_DOUBT)
+            .build()
+        : port.toBuilder().clearBarredVlans().build();
+  }
+
+  private static boolean hasAttachment(Slice own, PortStatus port, int vlan) {
+    return !own.attachmentsAt(
+            place -> Attachment.portOf(place) == port.getPort() && Attachment.vlanOf(place) == vlan)
+        .isEmpty();
   }
 
   private static PortStatus worded(SwitchId id, PortStatus reported) {
@@ -140,13 +184,34 @@ public record PortStatuses(ConnectedAgents agents) {
               "has only part of a bond, since attachments name another member too. Let them all name"
                   + " one, and the bond fails over";
           case UP, UNRECOGNIZED -> "is up";
-        };
+        }
+        + whatIsUnserved(port);
+  }
+
+  private static String whatIsUnserved(PortStatus port) {
+    if (port.getBarredVlansCount() > 0 && port.getState() != State.MISSING) {
+      return ". It doesn't serve %s, which came back and may have been made for another interface. If this interface is right, run there: %s"
+          .formatted(
+              port.getBarredVlansList().stream()
+                  .map(vlan -> Attachment.describeVlan("VLAN ", vlan))
+                  .collect(joining(" or ")),
+              bindingCommand(port));
+    }
+    return port.getUnservedTwinsCount() == 0
+        ? ""
+        : ". Its iface-id is also on %s, which is not served. Unplug the interface that is left over"
+            .formatted(String.join(" and ", port.getUnservedTwinsList()));
+  }
+
+  private static String bindingCommand(PortStatus port) {
+    return "ovs-vsctl set Open_vSwitch . external_ids:hitless-%s-port-%d=INTERFACE"
+        .formatted(port.getSwitch(), port.getPort());
   }
 
   private static String whatIsMissing(PortStatus port) {
     return switch (port.getInterface()) {
       case "" -> "no interface has ofport_request=" + port.getPort();
-      case "(unknown)" -> "an attachment came back that may have been made for another interface";
+      case IN_DOUBT -> "an attachment came back that may have been made for another interface";
       case String name when name.startsWith("iface-id:") ->
           "its interface %s is gone or serves another port".formatted(name);
       case String name ->
@@ -164,8 +229,7 @@ public record PortStatuses(ConnectedAgents agents) {
         port.getNumberHeldBy().isEmpty()
             ? ""
             : ", and %s, which has that number, is not let in".formatted(port.getNumberHeldBy());
-    return ("is closed: %s%s. To give the port to an interface, run there: ovs-vsctl set"
-            + " Open_vSwitch . external_ids:hitless-%s-port-%d=INTERFACE")
-        .formatted(whatIsMissing(port), refused, port.getSwitch(), port.getPort());
+    return "is closed: %s%s. To give the port to an interface, run there: %s"
+        .formatted(whatIsMissing(port), refused, bindingCommand(port));
   }
 }
