@@ -117,6 +117,7 @@ class NewHoldersTest {
   void anOpeningIsNoReply() throws Exception {
     apply(CLIENT);
     assertThat(passes(1, 2, segment(1, 2, SYN)) && passes(2, 1, segment(2, 1, SYN | ACK))).isTrue();
+    assertThat(passes(1, 2, segment(1, 2, ACK))).isTrue();
     edge.replaceAgent();
 
     assertThat(passes(2, 1, segment(2, 1, SYN))).isFalse();
