@@ -238,6 +238,27 @@ class WayBackTest extends TwoLeaves {
     awaitRollback(3_000);
   }
 
+  @Test
+  void aMachineLeavesThoughTheTenantHasAChangeInJson() {
+    commit(file(FILE));
+    IntStream.rangeClosed(1, 4).forEach(number -> commit(boot(number)));
+    Rule rule = dropping(1_999, "203.0.113.0/24");
+    commit(putting(Bench.LEAF, rule));
+
+    List<CallId> removals = List.of(submit(edit("vm-1", "null")), submit(edit("vm-2", "null")));
+    CallId boot = submit(boot(5));
+    assertThat(removals).allMatch(each -> bench.await(each).hasCommitted());
+    assertThat(bench.await(boot).getRefused().getMessage()).contains("came from no network file");
+    commit(edit("vm-3", "null"));
+
+    assertThat(ports()).containsExactly(4, 999);
+    assertThat(shop().committed().sliceOn(Bench.LEAF).contains(rule)).isTrue();
+    assertThat(conflict(file(RISKY))).contains("came from no network file");
+    commit(deleting(Bench.LEAF, rule));
+    commit(file(RISKY));
+    assertThat(ports()).containsExactly(4, 999);
+  }
+
   private void putFabric(Fabric.Builder fabric) {
     var put =
         PutFabric.newBuilder()

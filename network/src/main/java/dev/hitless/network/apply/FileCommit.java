@@ -107,6 +107,10 @@ public record FileCommit(Change policy, Version base, String source, List<String
   private static void requireNoEdits(Network network, TenantState tenant, Change edits) {
     if (edits.edits().isEmpty()) {
       return;
+    } else if (!tenant.file().isEmpty() && tenant.compiled().version().equals(Version.NONE)) {
+      throw new OverwriteException(
+          "%s has changes that came from no network file, and this would undo them. To see them, give its file to: hitless plan --overwrite"
+              .formatted(network.tenant()));
     }
     Map.Entry<SwitchId, Edit> first = edits.edits().firstEntry();
     Edit edit = first.getValue();

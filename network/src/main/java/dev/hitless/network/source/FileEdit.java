@@ -98,6 +98,11 @@ public final class FileEdit {
         .collect(Collectors.toSet());
   }
 
+  public boolean onlyRemovesEndpoints() {
+    return items.stream()
+        .allMatch(each -> each.section() == Section.ENDPOINTS && each.value().isEmpty());
+  }
+
   /** The names of the endpoints that it sets or removes. */
   public List<String> endpoints() {
     return items.stream()

@@ -7,6 +7,7 @@ import dev.hitless.network.apply.EditCommit;
 import dev.hitless.network.apply.EndedLeases;
 import dev.hitless.network.apply.FileCommit;
 import dev.hitless.network.apply.LostConditions;
+import dev.hitless.network.apply.OtherChanges;
 import dev.hitless.network.apply.OverwriteException;
 import dev.hitless.network.apply.TenantState;
 import dev.hitless.network.compile.Compiler;
@@ -31,6 +32,7 @@ import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Compile;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -193,6 +195,11 @@ public final class NetworkCompiler {
                         Refusal.Reason.INVALID,
                         "tenant %s has no network file to edit. Apply one first, if only \"{tenant: %<s, endpoints: {}}\""
                             .formatted(files.tenant())));
+    boolean isCompiled = files.isCompiledAt(level);
+    Optional<OtherChanges> others =
+        !isCompiled && edit.onlyRemovesEndpoints() && Feature.NOTED_FILE_RULES.isOnAt(level)
+            ? OtherChanges.of(files.state(), files.fabric())
+            : Optional.empty();
     EditCommit commit =
         EditCommit.of(
             file,
@@ -200,14 +207,20 @@ public final class NetworkCompiler {
             files.fabric(),
             PathLimits.lenient(deadLinksOf(call), files.policy()).without(takenPortsOf(call)),
             files.policy(),
-            files.isCompiledAt(level),
-            files::state);
+            isCompiled,
+            () -> others.map(OtherChanges::without).orElseGet(files::state));
     List<String> endpoints = file.text().endpointsChangedBy(edit);
     Provenance.Builder provenance = files.storing(commit.file(), call.getProvenance().toBuilder());
     provenance
         .getFileBuilder()
         .setOnlyEndpoints(call.getCompile().getOnlyEndpoints())
         .addAllEndpoints(endpoints);
+    if (others.isPresent()) {
+      provenance.getFileBuilder().setRulesOf(0);
+      return new Compiled(
+          others.get().editsTo(commit.change(), files.fabric()),
+          warning(provenance, commit.warnings()));
+    }
     return compiledAt(level, commit.change(), provenance, commit.warnings());
   }
 

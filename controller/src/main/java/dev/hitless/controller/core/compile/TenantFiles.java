@@ -164,7 +164,8 @@ public final class TenantFiles {
   public TenantState state() {
     if (state == null && drafted != null) {
       String text = parsed == null ? drafted.provenance().getSource() : parsed.text().text();
-      state = new TenantState(policy, text, policy, awaitsConfirmation);
+      Policy compiled = drafted.note().hasRulesOf() ? Policy.NONE : policy;
+      state = new TenantState(policy, text, compiled, awaitsConfirmation);
     } else if (state == null) {
       state = stateOf(policy, awaitsConfirmation);
     }

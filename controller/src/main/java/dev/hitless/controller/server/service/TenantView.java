@@ -48,7 +48,7 @@ record TenantView(Tenant tenant, String tag, Archive archive) {
   Optional<String> sourceOf(Version version) {
     return archive
         .provenance(tenant, version)
-        // Such a rollback stores a file that its rules were not compiled from.
+        // Such a version stores a file that its rules were not compiled from.
         .filter(made -> !made.getFile().hasRulesOf())
         .map(Provenance::getSource)
         .map(CopyMark::takenFrom)
