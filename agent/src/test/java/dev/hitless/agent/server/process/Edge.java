@@ -22,6 +22,7 @@ import dev.hitless.openflow.frame.Ipv6Address;
 import dev.hitless.openflow.frame.Probe;
 import dev.hitless.openflow.ovs.PrivateOvs;
 import dev.hitless.policy.Action;
+import dev.hitless.policy.AddressHolders;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Condition;
 import dev.hitless.policy.Fabric;
@@ -29,12 +30,14 @@ import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.Validation;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.agent.TakenAddresses;
 import dev.hitless.wire.api.PortStatus;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -66,6 +69,7 @@ final class Edge implements AutoCloseable {
   private final Path folder;
   private final Map<Integer, Wire> wires = new HashMap<>();
   private final Map<Integer, Integer> taken = new HashMap<>();
+  final List<TakenAddresses> takings = new ArrayList<>();
   private AgentServer agent;
   private Peer peer;
   private int version;
@@ -151,7 +155,9 @@ final class Edge implements AutoCloseable {
   }
 
   void hold(LiveSlice live) {
-    carryOut(write(1, TENANT, live));
+    Order.Builder write = write(1, TENANT, live);
+    write.getWriteBuilder().addAllTaken(takings);
+    carryOut(write);
   }
 
   private void carryOut(Order.Builder write) {
@@ -288,8 +294,16 @@ final class Edge implements AutoCloseable {
         FileCommit.of(file, network, fabric, PathLimits.strict(Set.of()), tenant).policy();
     Policy policy =
         Policy.NONE.after(Validation.check(fabric, Policy.NONE, change), new Version(1));
+    var holders = new AddressHolders(tenant.policy());
+    holders.follow(tenant.policy().differenceTo(policy).edits());
     tenant = new TenantState(policy, file, policy, false);
-    commit(policy.sliceOn(Site.ID).asFlows());
+    takings.add(
+        TakenAddresses.newBuilder()
+            .setVersion(++version)
+            .addAllPrefixes(holders.taken().stream().map(Prefix::toString).toList())
+            .setHandedOver(holders.anyWasGivenUp())
+            .build());
+    hold(settled(version, policy.sliceOn(Site.ID).asFlows()));
   }
 
   /** One of a datagram's two. */
