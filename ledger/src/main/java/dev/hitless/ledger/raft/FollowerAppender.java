@@ -57,8 +57,11 @@ final class FollowerAppender extends LogAppenderBase {
   /** The last chunk waits for the whole snapshot to reach the disk. */
   private static final Duration CHUNK_DEADLINE = Duration.ofSeconds(30);
 
-  /** A newcomer that answers, and stores nothing for this long, counts as silent. */
-  private static final Duration NEWCOMERS_STALL = Duration.ofSeconds(20);
+  /** One that answers, and stores nothing for this long after it was sent, counts as silent. */
+  private static final Duration STALL = Duration.ofSeconds(20);
+
+  /** The slowest link that is promised to work has 1 Mbit/s. */
+  private static final Duration SENDING_A_BYTE = Duration.ofNanos(8_000);
 
   /** Each costs the follower a sync, so further entries wait and share the next. */
   private static final int MAX_BATCHES_UNDER_WAY = 2;
@@ -97,10 +100,8 @@ final class FollowerAppender extends LogAppenderBase {
   private long sentNanos;
   private volatile long answeredNanos = System.nanoTime();
 
-  /** Since when entries or a snapshot have been sent, of which it has stored nothing. */
-  private volatile OptionalLong unstoredSinceNanos = OptionalLong.empty();
-
-  private volatile boolean isNewcomer;
+  /** By when it must have stored some of the entries or the snapshot that it has been sent. */
+  private volatile OptionalLong storedByNanos = OptionalLong.empty();
 
   FollowerAppender(
       RaftServer.Division division,
@@ -160,13 +161,12 @@ final class FollowerAppender extends LogAppenderBase {
    * success. It then also drops every listener that it has added, which it takes for a newcomer.
    */
   private void reviewNewcomer() {
-    boolean isCatchingUp = getLeaderState().isFollowerBootstrapping(getFollower());
-    isNewcomer =
-        isCatchingUp
-            && getServer().getRaftConf().getPeer(getFollowerId(), RaftPeerRole.LISTENER) == null;
-    if (isNewcomer) {
+    if (!getLeaderState().isFollowerBootstrapping(getFollower())) {
+      return;
+    }
+    if (getServer().getRaftConf().getPeer(getFollowerId(), RaftPeerRole.LISTENER) == null) {
       getLeaderState().onFollowerSuccessAppendEntries(getFollower());
-    } else if (isCatchingUp) {
+    } else {
       Thread.startVirtualThread(
           () -> fatalErrorHandler.guard("admitting a listener", this::markCaughtUp));
     }
@@ -256,10 +256,10 @@ final class FollowerAppender extends LogAppenderBase {
     commitIndexTold = Math.max(commitIndexTold, Math.min(told, next - 1));
     lastOffered = Math.max(lastOffered, offered);
     sentNanos = underWay.isEmpty() ? System.nanoTime() : sentNanos;
-    if (next > first) {
-      awaitStoring();
-    }
     int bytes = request.getSerializedSize();
+    if (next > first) {
+      expectStoring(SENDING_A_BYTE.multipliedBy(bytes));
+    }
     var reply =
         transport.callInOrder(
             getFollowerId().toString(),
@@ -345,8 +345,8 @@ final class FollowerAppender extends LogAppenderBase {
 
   private void onReply(Sent sent, AppendEntriesReplyProto reply) throws InterruptedException {
     FollowerInfo follower = getFollower();
-    if (sent.next() > sent.first()) {
-      unstoredSinceNanos = OptionalLong.empty();
+    if (sent.next() > sent.first() || reply.getResult() == AppendResult.INCONSISTENCY) {
+      storedByNanos = OptionalLong.empty();
     }
     switch (reply.getResult()) {
       case SUCCESS -> {
@@ -418,17 +418,18 @@ final class FollowerAppender extends LogAppenderBase {
   private <Q, R> R ask(RpcMethod<Q, R> rpcMethod, Q request, Duration deadline)
       throws InterruptedException, ExecutionException {
     sentNanos = System.nanoTime();
-    awaitStoring();
+    expectStoring(deadline);
     R reply =
         awaitWithHeartbeats(
             transport.callInOrder(getFollowerId().toString(), rpcMethod, request, deadline));
-    unstoredSinceNanos = OptionalLong.empty();
+    storedByNanos = OptionalLong.empty();
     onAnswered();
     return reply;
   }
 
-  private void awaitStoring() {
-    unstoredSinceNanos = OptionalLong.of(unstoredSinceNanos.orElseGet(System::nanoTime));
+  private void expectStoring(Duration sending) {
+    storedByNanos =
+        OptionalLong.of(storedByNanos.orElse(System.nanoTime() + STALL.plus(sending).toNanos()));
   }
 
   private void onAnswered() {
@@ -436,10 +437,13 @@ final class FollowerAppender extends LogAppenderBase {
     reportAlive();
   }
 
-  /** Ratis gives only a silent newcomer up, and takes no other change of members until then. */
+  /**
+   * Only silence makes Ratis give a newcomer up, or makes a leader step down that has no majority
+   * to commit with.
+   */
   private void reportAlive() {
     long nowNanos = System.nanoTime();
-    if (!isNewcomer || nowNanos - unstoredSinceNanos.orElse(nowNanos) < NEWCOMERS_STALL.toNanos()) {
+    if (nowNanos - storedByNanos.orElse(nowNanos) <= 0) {
       getFollower().updateLastRpcResponseTime();
     }
   }

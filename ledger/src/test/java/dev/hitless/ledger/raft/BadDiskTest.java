@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
@@ -310,6 +311,20 @@ class BadDiskTest {
       var promotion = leader.log.changeAsLeader(listener, Role.VOTER, 0);
       Cluster.eventually("its promotion is given up", promotion::isCompletedExceptionally);
       leader.log.remove(other).join();
+    }
+  }
+
+  @Test
+  void aLeaderWhoseMajorityNeedsAHungDiskMakesWayForOneThatDoesNot() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c", "d", "e").startAll();
+        var stuck = fullPipe()) {
+      cluster.nodes().forEach(Node::read);
+      Node leader = cluster.leader();
+      List<Node> others = cluster.others(leader);
+      others.getFirst().writeLogTo(stuck);
+      others.subList(1, 3).forEach(node -> cluster.setCut(leader.name, node.name, true));
+
+      others.getLast().commit("by the three that are well");
     }
   }
 
