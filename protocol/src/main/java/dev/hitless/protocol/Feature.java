@@ -94,6 +94,15 @@ public enum Feature {
   /** Every port notes its tenants, and serves no other whose attachment comes back. */
   NOTED_PORT_TENANTS(FormatLevel.SEVENTH_RELEASE),
 
+  /** Such an attachment is barred by itself, and the port goes on serving its other tenants. */
+  BARRED_TENANTS(FormatLevel.TENTH_RELEASE),
+
+  /** The ledger notes which additions of attachments a switch may have missed, and tells it. */
+  MISSED_TENURES(FormatLevel.TENTH_RELEASE),
+
+  /** A port that is bound by a name serves no other device that is put behind the same row. */
+  INTERFACE_DEVICES(FormatLevel.TENTH_RELEASE),
+
   /** A commit that waits for an attachment has only its holder's old versions drained. */
   NAMED_HOLDERS(FormatLevel.EIGHTH_RELEASE),
 
@@ -120,6 +129,18 @@ public enum Feature {
    * judge an ICMP error by the connection that it quotes.
    */
   ONLY_KNOWN_OPENERS(FormatLevel.SEVENTH_RELEASE),
+
+  /** An attachment that takes two entries counts twice in its token's share of the table too. */
+  TWINS_IN_SHARES(FormatLevel.TENTH_RELEASE),
+
+  /**
+   * A deleted tenant is charged to whoever changes it next, and its history goes when its token
+   * needs the room.
+   */
+  RELEASED_DELETIONS(FormatLevel.TENTH_RELEASE),
+
+  /** A step that is too large for a record is compressed, so the largest tenant fits in one. */
+  COMPRESSED_STEPS(FormatLevel.TENTH_RELEASE),
 
   /** An ICMP error is related only if its attachment may send as its connection's end. */
   OWN_ERRORS(FormatLevel.NINTH_RELEASE),
