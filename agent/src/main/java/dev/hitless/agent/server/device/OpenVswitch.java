@@ -2,6 +2,7 @@ package dev.hitless.agent.server.device;
 
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
+import dev.hitless.agent.core.tables.StaleConnections;
 import dev.hitless.agent.core.tables.Zones;
 import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.openflow.connection.SwitchClient;
@@ -217,6 +218,11 @@ final class OpenVswitch implements Vendor {
   public CompletableFuture<Void> keepOnly(List<Zones.Use> zones) {
     connectionCounts.keepOnly(zones);
     return CompletableFuture.runAsync(() -> claims.keepOnly(zones), Thread::startVirtualThread);
+  }
+
+  @Override
+  public CompletableFuture<Void> forget(StaleConnections stale, SwitchClient client) {
+    return new ConnectionFlusher(zoneLimits, client).forget(stale);
   }
 
   @Override
