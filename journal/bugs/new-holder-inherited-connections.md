@@ -11,6 +11,6 @@
 - [Every edge forgets an address's connections](../decisions/connections-of-a-new-holder.md) when it flips to a version in which that address has a new holder.
 - A fixture clears the state of an opening that the tracker calls a reply, so the rules judge it as a request. Three more turn its connection round if it is allowed. A rule in the compiler would have missed the files that are applied already, and rules in JSON.
 
-**The tests** are `NewHoldersTest`, on Open vSwitch, and `AddressTakingsTest`.
+**The tests** are `NewHoldersTest`, on Open vSwitch, `AddressTakingsTest` and `BuiltInFlushTest`. `itLearnsNothingFromTheLastHolderWhoseEdgeIsLate` in `ConnectionOpenersTest` is expected to fail.
 
 **The cost** is in the decision. The ledger's tenant and the agent's write each have a new field.

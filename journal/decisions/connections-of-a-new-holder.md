@@ -29,7 +29,8 @@ Where one has none, the interface's id decides, and else the place. So a move ch
 `AddressTakings` keeps the addresses with the tenant until every edge stamps their version, and every write to an edge carries them. The switch's stamp says which it has acted on, so the agent stores nothing, and forgets nothing twice.
 Once an absent edge has missed over 1,024 addresses, the ledger keeps only "all addresses" for it.
 
-The ledger doesn't remember who had an address long ago, so every address that is taken is named, also one that never had a holder. The agent lists the zone once, and deletes only what it finds. That also serves prefixes, which Open vSwitch's own command doesn't take.
+The ledger doesn't remember who had an address long ago, so every address that is taken is named, also one that never had a holder. The agent lists the zone once, and deletes only what it finds. That also serves prefixes, which Open vSwitch's own message doesn't take.
+We first deleted with `dpctl/flush-conntrack`, but in 3.1.0 that refuses a datapath's name, so the agent uses the OpenFlow message.
 
 The agent forgets before the flip, so no packet of the new version meets an old entry. If the same wave took the address from somebody, it forgets again once the cache has been revised, since the old holder could send until then.
 
