@@ -70,19 +70,7 @@ abstract class ThreeSwitches {
   }
 
   static CoreSettings retaining(UnaryOperator<Retention.Builder> limits) {
-    CoreSettings usual = CoreSettings.DEFAULT;
-    return new CoreSettings(
-        usual.shardCount(),
-        usual.silenceMs(),
-        usual.graceMs(),
-        usual.repairEntriesPerSecond(),
-        usual.refillEntriesPerSecond(),
-        usual.queuedCalls(),
-        usual.fewEdges(),
-        usual.window(),
-        limits.apply(usual.retention().toBuilder()).build(),
-        usual.restoreMargin(),
-        usual.inlineSteps());
+    return RetentionTest.settingsWith(limits.apply(CoreSettings.DEFAULT.retention().toBuilder()));
   }
 
   static Rule rule(int priority) {
