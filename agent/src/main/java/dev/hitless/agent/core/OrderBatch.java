@@ -10,6 +10,7 @@ import dev.hitless.agent.core.pipeline.StagedWriteSplitter;
 import dev.hitless.agent.core.pipeline.TrackerFlows;
 import dev.hitless.agent.core.tables.InstalledSlice;
 import dev.hitless.agent.core.tables.InstalledTables;
+import dev.hitless.agent.core.tables.StaleConnections;
 import dev.hitless.agent.core.tables.Succession;
 import dev.hitless.agent.core.tables.TablePartition;
 import dev.hitless.agent.core.tables.Zones;
@@ -70,6 +71,7 @@ final class OrderBatch {
   private final Set<Integer> written = new HashSet<>();
   private final List<TenantNumber> staleInCache = new ArrayList<>();
   private final List<Zones.Use> newZones = new ArrayList<>();
+  private final List<StaleConnections> staleConnections = new ArrayList<>();
   private final BatchCounts batchCounts = new BatchCounts();
   private Optional<StagedWriteSplitter> staging = Optional.empty();
   private int peakRules;
@@ -108,6 +110,10 @@ final class OrderBatch {
 
   List<Zones.Use> newZones() {
     return newZones;
+  }
+
+  List<StaleConnections> staleConnections() {
+    return staleConnections;
   }
 
   Optional<StagedWriteSplitter> staging() {
@@ -254,6 +260,7 @@ final class OrderBatch {
     if (refusal.isPresent()) {
       return refusal.get();
     }
+    StaleConnections.of(write, held, next).ifPresent(staleConnections::add);
     FlowDiff diff = held.changesFor(tenant, placement);
     diff.addTo(bundle);
     peakRules = Math.max(peakRules, tables.usage().rules());

@@ -95,9 +95,16 @@ public final class Session implements AutoCloseable {
       case Messages.SET_CONFIG ->
           datapath.tables().setFragmentMode(Messages.read(message, SwitchConfigCodec::read));
       case Messages.HELLO, Messages.ERROR, Messages.ECHO_REPLY -> {}
-      case Messages.EXPERIMENTER ->
-          datapath.tables().connections().flush(Messages.read(message, ZoneFlushCodec::read));
+      case Messages.EXPERIMENTER -> flush(Messages.read(message, ZoneFlushCodec::read));
       default -> throw OpenFlowError.BAD_TYPE.exception();
+    }
+  }
+
+  private void flush(ZoneFlushCodec.Flush flush) {
+    if (flush.ranges().isEmpty()) {
+      datapath.tables().connections().flush(flush.zone());
+    } else {
+      datapath.tables().connections().forget(flush.zone(), flush.ranges());
     }
   }
 

@@ -1,0 +1,95 @@
+package dev.hitless.agent.server.device;
+
+import dev.hitless.agent.core.tables.StaleConnections;
+import dev.hitless.openflow.connection.SwitchClient;
+import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.frame.ConnectionKey;
+import dev.hitless.openflow.frame.Ipv6Address;
+import dev.hitless.policy.Prefix;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Makes Open vSwitch forget connections by prefix. Its own message takes no prefix, so the zone is
+ * listed first.
+ */
+record ConnectionFlusher(ZoneLimits tracker, SwitchClient client) {
+  /** Open vSwitch walks the whole zone for an address, and finds a whole tuple at once. */
+  private static final int MAX_WALKS = 16;
+
+  private static final Ipv6Address ANY = new Ipv6Address(0, 0);
+  private static final Map<String, Integer> WITH_PORTS =
+      Map.of("tcp", Field.IP_PROTO_TCP, "udp", Field.IP_PROTO_UDP);
+  private static final Pattern LISTED =
+      Pattern.compile(
+          "(?m)^([^,\\n]+),orig=\\(src=([^,]+),dst=([^,)]+)(?:,sport=(\\d+),dport=(\\d+))?");
+
+  /** Two patterns that match one connection. They are the same unless it is of TCP or UDP. */
+  private record Found(ConnectionKey byAddress, ConnectionKey narrowest) {}
+
+  CompletableFuture<Void> forget(StaleConnections stale) {
+    return CompletableFuture.supplyAsync(() -> patternsFor(stale), Thread::startVirtualThread)
+        .thenCompose(all -> Device.all(all, each -> client.flushMatching(stale.zone(), each)));
+  }
+
+  private List<ConnectionKey> patternsFor(StaleConnections stale) {
+    List<Found> found =
+        LISTED.matcher(list(stale.zone())).results().flatMap(line -> find(stale, line)).toList();
+    List<ConnectionKey> byAddress = found.stream().map(Found::byAddress).distinct().toList();
+    return byAddress.size() <= MAX_WALKS
+        ? byAddress
+        : found.stream().map(Found::narrowest).distinct().toList();
+  }
+
+  private String list(int zone) {
+    try (var control = new JsonRpc(tracker.controlSocket())) {
+      return control.call("dpctl/dump-conntrack", tracker.datapath(), "zone=" + zone).getAsString();
+    } catch (IOException e) {
+      throw new CompletionException(e);
+    }
+  }
+
+  private static Stream<Found> find(StaleConnections stale, MatchResult line) {
+    Prefix opener = addressOf(line.group(2));
+    Prefix other = addressOf(line.group(3));
+    boolean isIpv6 = opener.isIpv6();
+    Ipv6Address source = StaleConnections.bitsOf(opener);
+    Ipv6Address target = StaleConnections.bitsOf(other);
+    ConnectionKey byAddress;
+    // No host has the address of all zeros, which would match every connection.
+    if (stale.hasEndAt(opener) && !source.equals(ANY)) {
+      byAddress = new ConnectionKey(isIpv6, source, ANY, 0, 0, 0);
+    } else if (stale.hasEndAt(other) && !target.equals(ANY)) {
+      byAddress = new ConnectionKey(isIpv6, ANY, target, 0, 0, 0);
+    } else {
+      return Stream.empty();
+    }
+    return Stream.of(
+        new Found(
+            byAddress,
+            WITH_PORTS.get(line.group(1)) instanceof Integer protocol
+                ? new ConnectionKey(isIpv6, source, target, protocol, port(line, 4), port(line, 5))
+                : byAddress));
+  }
+
+  private static int port(MatchResult line, int group) {
+    return Integer.parseInt(line.group(group));
+  }
+
+  /** Open vSwitch writes the end of some IPv6 addresses with dots. */
+  private static Prefix addressOf(String text) {
+    int lastColon = text.lastIndexOf(':');
+    if (lastColon < 0 || !text.contains(".")) {
+      return Prefix.parse(text);
+    }
+    int end = Prefix.parse(text.substring(lastColon + 1)).address();
+    return Prefix.parse(
+        "%s:%x:%x".formatted(text.substring(0, lastColon), end >>> Short.SIZE, end & 0xffff));
+  }
+}
