@@ -17,12 +17,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 
 /** Checks or commits the files of many tenants side by side, and keeps a result for each. */
 final class Batch {
   private static final int AT_ONCE = 128;
+
+  /** A token has only four dry runs at work, and large ones that wait would outlast their calls. */
+  private static final int LARGE_CHECKS_AT_ONCE = 4;
+
+  private static final int BYTES_OF_A_SMALL_CHECK = 2_048;
+
+  private final Semaphore roomForChecks = new Semaphore(AT_ONCE, true);
 
   private final OperatorCommand command;
   private final ClusterSession session;
@@ -55,11 +63,18 @@ final class Batch {
   }
 
   CommitStatus check(CommitRequest.Builder request, TenantResult.Builder result) {
-    result
-        .setStatus(Drift.dryRun(session, request))
-        .getStatusBuilder()
-        .getPlanBuilder()
-        .clearDifference();
+    int room =
+        Math.clamp(
+            request.build().getSerializedSize() / BYTES_OF_A_SMALL_CHECK,
+            1,
+            AT_ONCE / LARGE_CHECKS_AT_ONCE);
+    roomForChecks.acquireUninterruptibly(room);
+    try {
+      result.setStatus(Drift.dryRun(session, request, 0));
+    } finally {
+      roomForChecks.release(room);
+    }
+    result.getStatusBuilder().getPlanBuilder().clearDifference();
     return result.getStatus();
   }
 

@@ -7,6 +7,7 @@ import dev.hitless.network.source.KeptEdits;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitState;
 import dev.hitless.wire.api.CommitStatus;
+import dev.hitless.wire.api.GetClusterRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.QueuePage;
 import dev.hitless.wire.api.QueueRequest;
@@ -43,7 +44,19 @@ final class Drift {
                 "another commit of %s waits, and may replace this one. See: hitless queue %<s"
                     ::formatted)
             .toList());
-    return queue.getUnreachableControllersCount() > 0 ? tenants : Set.copyOf(busy);
+    List<String> silent = queue.getUnreachableControllersList();
+    return !silent.isEmpty() && mayOwnAShard(command.session(), silent)
+        ? tenants
+        : Set.copyOf(busy);
+  }
+
+  private static boolean mayOwnAShard(ClusterSession session, List<String> controllers) {
+    return session
+        .client()
+        .call(OperatorGrpc.getGetClusterMethod(), GetClusterRequest.getDefaultInstance())
+        .thenApply(status -> status.getShardOwnersList().stream().anyMatch(controllers::contains))
+        .exceptionally(_ -> true)
+        .join();
   }
 
   static CommitStatus dryRun(ClusterSession session, CommitRequest.Builder request) {

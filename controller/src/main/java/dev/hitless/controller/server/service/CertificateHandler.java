@@ -47,7 +47,12 @@ final class CertificateHandler {
   RevokedCertificate revoke(AdminCall call, RevokeCertificateRequest request) {
     RevokedCertificate revoked =
         call.once(RevokedCertificate.parser(), () -> tryToRevoke(call, request));
-    awaitOtherVoters(SerialNumber.parse(revoked.getSerial()));
+    SerialNumber serial = SerialNumber.parse(revoked.getSerial());
+    if (find(serial).isEmpty()) {
+      // It has been reinstated since the attempt that counted.
+      return revoked;
+    }
+    awaitOtherVoters(serial);
     receipts.handOutAndOutwait(Receipt.newBuilder().setCertificate(revoked.getSerial()));
     strike(OWED + revoked.getSerial());
     return revoked;
@@ -124,10 +129,12 @@ final class CertificateHandler {
     if (comment.length() > MAX_COMMENT_LENGTH) {
       throw ProblemException.invalid("a comment has " + MAX_COMMENT_LENGTH + " characters at most");
     } else if (serial.equals(own.serial())) {
-      throw new ProblemException(
-          Problem.Reason.CONFLICT,
-          "the controller that answers uses that certificate, and would cut itself off. Give it a"
-              + " new one first, or remove it from the cluster");
+      String why = "the controller that answers uses that certificate, and would cut itself off";
+      throw coreQueries.read(ledger -> ledger.ownership().members().size()) > 1
+          ? ProblemException.askElsewhere(why)
+          : new ProblemException(
+              Problem.Reason.CONFLICT,
+              why + ". Give it a new one first, or remove it from the cluster");
     } else if (list().getCertificatesCount() >= MAX_REVOKED) {
       throw ProblemException.invalid(
           MAX_REVOKED

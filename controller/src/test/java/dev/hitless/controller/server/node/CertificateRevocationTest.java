@@ -95,7 +95,27 @@ class CertificateRevocationTest {
 
   @Test
   void aControllerDoesNotCutItselfOff() {
-    assertThat(revoke(serialOf("c1")).problem(409, "CONFLICT")).contains("new one first");
+    String request = "{'id': '" + serialOf("c1") + "'}";
+
+    assertThat(cluster.api(0).sendOnce("POST", REVOKED, request).problem(503, "UNKNOWN"))
+        .contains("cut itself off", "Ask another controller");
+    assertThat(cluster.api(0).get(REVOKED).text()).doesNotContain(serialOf("c1"));
+  }
+
+  @Test
+  void aRevocationThatIsRepeatedAfterAReinstatementGetsItsFirstAnswer(@TempDir Path folder)
+      throws Exception {
+    try (var own = new TestCluster(folder, "c1", "c2", "c3")) {
+      String serial = SerialNumber.read(own.certificates().resolve("c3.pem")).toString();
+      String request = "{'id': '" + serial + "'}";
+      Rest once = own.api(0).under("revoke-c3");
+      var first = once.send("POST", REVOKED, request).ok();
+      own.api(0).send("DELETE", REVOKED + "/" + serial, "").ok();
+      assertThat(own.api(1).get(REVOKED).ok().toString()).doesNotContain(serial);
+
+      assertThat(once.send("POST", REVOKED, request).ok()).isEqualTo(first);
+      assertThat(own.api(0).get(REVOKED).ok().toString()).doesNotContain(serial);
+    }
   }
 
   private Rest.Reply revoke(String serial) {
