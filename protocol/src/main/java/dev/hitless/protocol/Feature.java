@@ -103,6 +103,9 @@ public enum Feature {
   /** A port that is bound by a name serves no other device that is put behind the same row. */
   INTERFACE_DEVICES(FormatLevel.TENTH_RELEASE),
 
+  /** The tables themselves stop serving a named interface's number once its row is replaced. */
+  SEALED_INTERFACES(FormatLevel.TENTH_RELEASE),
+
   /** A commit that waits for an attachment has only its holder's old versions drained. */
   NAMED_HOLDERS(FormatLevel.EIGHTH_RELEASE),
 

@@ -93,12 +93,13 @@ final class EdgePorts {
 
   private Set<Integer> handedOver = Set.of();
 
-  /** What the next four were worked out for. Null if something else has changed since. */
+  /** What the next five were worked out for. Null if something else has changed since. */
   private @Nullable Set<Integer> decidedFor;
 
   private Map<Integer, String> decidedForIds = Map.of();
   private StoredBindings wantedBindings = StoredBindings.NONE;
   private Map<BridgeInterface, Integer> pinChanges = Map.of();
+  private Map<BridgeInterface, Boolean> sealChanges = Map.of();
   private Set<Integer> missing = Set.of();
   private EdgePortList report = EdgePortList.getDefaultInstance();
 
@@ -316,7 +317,8 @@ final class EdgePorts {
           new PortEntries.Route(
               serving.stream().map(BridgeInterface::number).toList(),
               serving.stream().anyMatch(each -> each.role() == BridgeInterface.Role.BALANCED),
-              bindings.takesPackets(port)));
+              bindings.takesPackets(port),
+              bindings.isSealed(port)));
     }
     var all = new ArrayList<>(entries);
     all.addAll(PortEntries.of(routes));
@@ -394,7 +396,7 @@ final class EdgePorts {
                 || !ended.isEmpty()
                 || !disputed.isEmpty()
                 || !wantedBindings.equals(bridge.bindings()));
-    mustRead |= !pinChanges.isEmpty();
+    mustRead |= !pinChanges.isEmpty() || !sealChanges.isEmpty();
     wentLast = mustStore || (mustRead && !wentLast);
     if (wentLast) {
       refresh(driftRepair);
@@ -426,7 +428,7 @@ final class EdgePorts {
           }
         };
     ask(
-        new Effect.SyncInterfaces(StoredBindings.NONE, StoredBindings.NONE, Map.of()),
+        new Effect.SyncInterfaces(StoredBindings.NONE, StoredBindings.NONE, Map.of(), Map.of()),
         now -> {
           StoredBindings next = withMissedTenures(wantedBindings).after(releases, bars);
           ended.clear();
@@ -436,10 +438,12 @@ final class EdgePorts {
           if (pins.containsValue(0) && !before.equals(Set.copyOf(driftRepair.fixtures()))) {
             pins.values().removeIf(pin -> pin == 0);
           }
-          if (next.equals(now.bindings()) && pins.isEmpty()) {
+          if (next.equals(now.bindings()) && pins.isEmpty() && sealChanges.isEmpty()) {
             rewrite.run();
           } else {
-            ask(new Effect.SyncInterfaces(now.bindings(), next, pins), _ -> rewrite.run());
+            ask(
+                new Effect.SyncInterfaces(now.bindings(), next, pins, sealChanges),
+                _ -> rewrite.run());
           }
         });
   }
@@ -476,6 +480,7 @@ final class EdgePorts {
                   now.bindings().present().containsKey(port) ? PortBindings.AWAITS : last);
           wantedBindings = now.bindings();
           pinChanges = Map.of();
+          sealChanges = Map.of();
           decidedFor = null;
           if (isOn(now)) {
             findHandovers(now);
@@ -533,6 +538,7 @@ final class EdgePorts {
             .with(wanted, numbered, bindings, arrivals, this::servedTenantsAt, level)
             .withPastsSince(stored, numbered, bindings, tables::hasUntagged, newestMark);
     pinChanges = bindings.pinChanges();
+    sealChanges = bindings.sealChanges(known.interfaces());
     missing = new TreeSet<>(numbered);
     missing.removeIf(port -> !bindings.serving(port).isEmpty());
     releases.forgetUnless(missing::contains);

@@ -88,10 +88,14 @@ public sealed interface Effect {
   /**
    * Stores in the switch how the second bindings differ from the first, if at all, except where it
    * no longer has the first. Likewise gives those interfaces those pins, or takes them away with 0,
-   * unless they have changed. Answered by {@link Event.InterfacesRead}.
+   * and sets or removes those seals, unless they have changed. Answered by {@link
+   * Event.InterfacesRead}.
    */
   record SyncInterfaces(
-      StoredBindings before, StoredBindings after, Map<BridgeInterface, Integer> pins)
+      StoredBindings before,
+      StoredBindings after,
+      Map<BridgeInterface, Integer> pins,
+      Map<BridgeInterface, Boolean> seals)
       implements Request {}
 
   /** Answered by {@link Event.DiskRead}, once what it reports is durable. */

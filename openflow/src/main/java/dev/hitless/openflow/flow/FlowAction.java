@@ -94,6 +94,20 @@ public sealed interface FlowAction {
     }
   }
 
+  /**
+   * Open vSwitch's extension: writes the port's number if it works, by carrier, LACP or BFD, and
+   * otherwise {@link ChooseLive#NO_PORT}. It hashes nothing.
+   *
+   * @param intoInPort whether it writes as {@link SetInPort} does, and not as {@link ChooseLive}
+   */
+  record LoadIfLive(int port, boolean intoInPort) implements FlowAction {
+    @Override
+    public String toString() {
+      return "bundle_load(eth_src,0,active_backup,ofport,%s,members:%d)"
+          .formatted(intoInPort ? "in_port" : "metadata[32..47]", port);
+    }
+  }
+
   /** Drops what exceeds that meter's rate. It comes first. */
   record Meter(int id) implements FlowAction {
     @Override

@@ -132,6 +132,7 @@ final class ActionCodec {
         ports.forEach(out::writeShort);
       }
       case FlowAction.LearnOutput learn -> LearnCodec.write(out, learn);
+      case FlowAction.LoadIfLive load -> LoadCodec.write(out, load);
       case FlowAction.Load load -> LoadCodec.write(out, load);
       case FlowAction.SampleConnection sample -> {
         SamplingCodec.write(out, sample);
@@ -225,7 +226,7 @@ final class ActionCodec {
     if (kind == LoadCodec.LOAD) {
       return LoadCodec.readLoad(in);
     } else if (kind == LoadCodec.BUNDLE_LOAD) {
-      return LoadCodec.readChoice(in, false);
+      return LoadCodec.readBundleLoad(in);
     } else if (kind == NICIRA_CONTROLLER) {
       OpenFlowError.BAD_ACTION.unless(
           in.skipBytes(6).readableBytes() == 8 && in.readInt() == METER_PROPERTY);

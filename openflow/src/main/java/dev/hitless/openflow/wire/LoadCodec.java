@@ -1,10 +1,13 @@
 package dev.hitless.openflow.wire;
 
 import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.flow.FlowAction;
 import dev.hitless.openflow.flow.FlowAction.ChooseLive;
 import dev.hitless.openflow.flow.FlowAction.Load;
+import dev.hitless.openflow.flow.FlowAction.LoadIfLive;
 import dev.hitless.openflow.flow.OpenFlowError;
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Open vSwitch's actions that write a part of a field. */
@@ -23,6 +26,7 @@ final class LoadCodec {
   private static final int HASH_OF_CONNECTION = 1 << 16 | 3;
 
   private static final int HASH_OF_ETH_SRC = 1 << 16;
+  private static final int FIRST_THAT_WORKS = 0;
 
   private static final int CHOSEN_BITS = ChooseLive.OFFSET << 6 | (ChooseLive.BITS - 1);
 
@@ -41,11 +45,37 @@ final class LoadCodec {
   }
 
   static void write(ByteBuf out, ChooseLive choice) {
-    ActionCodec.beginExtension(out, BUNDLE_LOAD)
-        .writeInt(choice.sampled() ? HASH_OF_ETH_SRC : HASH_OF_CONNECTION);
-    out.writeShort(choice.basis()).writeInt(NXM_IN_PORT).writeShort(choice.ports().size());
-    out.writeShort(CHOSEN_BITS).writeInt(OXM_METADATA).writeInt(0);
-    choice.ports().forEach(out::writeShort);
+    int hash = choice.sampled() ? HASH_OF_ETH_SRC : HASH_OF_CONNECTION;
+    writeBundleLoad(out, hash, choice.basis(), false, choice.ports());
+  }
+
+  static void write(ByteBuf out, LoadIfLive load) {
+    writeBundleLoad(out, FIRST_THAT_WORKS, 0, load.intoInPort(), List.of(load.port()));
+  }
+
+  private static void writeBundleLoad(
+      ByteBuf out, int hash, int basis, boolean intoInPort, List<Integer> ports) {
+    ActionCodec.beginExtension(out, BUNDLE_LOAD).writeInt(hash);
+    out.writeShort(basis).writeInt(NXM_IN_PORT).writeShort(ports.size());
+    out.writeShort(intoInPort ? ChooseLive.BITS - 1 : CHOSEN_BITS);
+    out.writeInt(intoInPort ? NXM_IN_PORT : OXM_METADATA).writeInt(0);
+    ports.forEach(out::writeShort);
+  }
+
+  static FlowAction readBundleLoad(ByteBuf in) {
+    if (in.getInt(in.readerIndex()) != FIRST_THAT_WORKS) {
+      return readChoice(in, false);
+    }
+    OpenFlowError.BAD_ACTION.unless(
+        in.skipBytes(Integer.BYTES).readShort() == 0
+            && in.readInt() == NXM_IN_PORT
+            && in.readShort() == 1);
+    int bits = in.readShort();
+    int field = in.readInt();
+    boolean intoInPort = field == NXM_IN_PORT && bits == ChooseLive.BITS - 1;
+    OpenFlowError.BAD_ACTION.unless(
+        (intoInPort || (field == OXM_METADATA && bits == CHOSEN_BITS)) && in.readInt() == 0);
+    return new LoadIfLive(in.readUnsignedShort(), intoInPort);
   }
 
   static Load readLoad(ByteBuf in) {

@@ -3,7 +3,10 @@ package dev.hitless.agent.core.pipeline;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowAction;
+import dev.hitless.openflow.flow.FlowAction.ChooseLive;
 import dev.hitless.openflow.flow.FlowAction.GotoTable;
+import dev.hitless.openflow.flow.FlowAction.Load;
+import dev.hitless.openflow.flow.FlowAction.LoadIfLive;
 import dev.hitless.openflow.flow.FlowAction.Output;
 import dev.hitless.openflow.flow.FlowAction.OutputToLive;
 import dev.hitless.openflow.flow.FlowAction.Resubmit;
@@ -34,7 +37,7 @@ public final class PortEntries {
   private static final int LEAVING = 9;
 
   /** Above {@link #ENTERING}, in its table. */
-  private static final int TURNING_AWAY = 2;
+  private static final int BEFORE_ENTERING = 2;
 
   /** Not {@link #BARRING}, so that the next agent can tell the two apart. */
   private static final int DOUBTING = 5;
@@ -47,8 +50,10 @@ public final class PortEntries {
    *
    * @param balanced whether connections are spread over all that work
    * @param takesPackets false if what they receive enters by another port
+   * @param isSealed whether its one number is served only while the switch doesn't call it live
    */
-  public record Route(List<Integer> numbers, boolean balanced, boolean takesPackets) {}
+  public record Route(
+      List<Integer> numbers, boolean balanced, boolean takesPackets, boolean isSealed) {}
 
   private PortEntries() {}
 
@@ -65,9 +70,15 @@ public final class PortEntries {
       if (!numbers.contains(port)) {
         entering.putIfAbsent(port, entering(port));
       }
-      numbers.stream()
-          .filter(number -> number != port && each.getValue().takesPackets())
-          .forEach(number -> entering.put(number, enteringAs(port, number)));
+      boolean takesPackets = each.getValue().takesPackets();
+      if (each.getValue().isSealed() && takesPackets && !numbers.contains(port)) {
+        entering.put(numbers.getFirst(), askingForSeal(port, numbers.getFirst()));
+        flows.add(enteringWithSeal(port));
+      } else if (takesPackets) {
+        numbers.stream()
+            .filter(number -> number != port)
+            .forEach(number -> entering.put(number, enteringAs(port, number)));
+      }
       if (!numbers.equals(List.of(port))) {
         flows.addAll(leaving(port, each.getValue()));
       }
@@ -93,7 +104,7 @@ public final class PortEntries {
     long tag = place.vlan() == Attachment.UNTAGGED ? 0 : PipelineLayout.vlanField(place.vlan());
     for (int number : numbers) {
       FlowMatch match = FlowMatch.ANY.with(Field.IN_PORT, number).with(Field.VLAN_VID, tag);
-      flows.add(entry(PipelineLayout.PORTS, TURNING_AWAY, match));
+      flows.add(entry(PipelineLayout.PORTS, BEFORE_ENTERING, match));
     }
     return flows;
   }
@@ -112,9 +123,9 @@ public final class PortEntries {
       case PipelineLayout.PORTS ->
           flow.priority() == ENTERING
               ? flow.actions().isEmpty() || flow.actions().getFirst() instanceof SetInPort
-              : flow.priority() == TURNING_AWAY
+              : flow.priority() == BEFORE_ENTERING
                   && flow.match().has(Field.IN_PORT)
-                  && flow.match().has(Field.VLAN_VID);
+                  && (flow.match().has(Field.VLAN_VID) || flow.match().has(Field.METADATA));
       case PipelineLayout.DELIVERY -> flow.priority() >= DELIVERING && flow.priority() <= DOUBTING;
       case PipelineLayout.EGRESS -> flow.priority() == LEAVING;
       default -> false;
@@ -132,7 +143,7 @@ public final class PortEntries {
 
   public static Set<Integer> closedAmong(List<Flow> fixtures) {
     Set<Flow> all = Set.copyOf(fixtures);
-    var none = new Route(List.of(), false, true);
+    var none = new Route(List.of(), false, true, false);
     return divertedAmong(fixtures).stream()
         .filter(port -> all.contains(closing(port)) || all.containsAll(leaving(port, none)))
         .collect(Collectors.toSet());
@@ -165,6 +176,25 @@ public final class PortEntries {
         new GotoTable(PipelineLayout.ATTACHMENTS));
   }
 
+  /** Without the seal, the packet then meets the entry that drops the port's own number. */
+  private static Flow askingForSeal(int port, int number) {
+    return entering(
+        number,
+        new SetInPort(port),
+        new LoadIfLive(number, false),
+        new Resubmit(PipelineLayout.PORTS));
+  }
+
+  private static Flow enteringWithSeal(int port) {
+    return entry(
+        PipelineLayout.PORTS,
+        BEFORE_ENTERING,
+        boundFor(ChooseLive.NO_PORT).with(Field.IN_PORT, port),
+        new Load(Field.METADATA, ChooseLive.OFFSET, ChooseLive.BITS, 0),
+        new SetField(Field.ETH_DST, 0),
+        new GotoTable(PipelineLayout.ATTACHMENTS));
+  }
+
   private static Flow entering(int number, FlowAction... actions) {
     return entry(
         PipelineLayout.PORTS, ENTERING, FlowMatch.ANY.with(Field.IN_PORT, number), actions);
@@ -173,13 +203,19 @@ public final class PortEntries {
   /**
    * The tenant's entry must write the addresses, and its output must not happen. No switch outputs
    * to the port that a packet came in by, so the packet is said to have come by that one, and goes
-   * through the table again without its stamp.
+   * through the table again without its stamp. Likewise it is said to have come by a number that
+   * has lost its seal.
    */
   private static List<Flow> leaving(int port, Route route) {
     List<FlowAction> output =
         switch (route.numbers().size()) {
           case 0 -> List.of();
-          case 1 -> List.of(new SetInPort(0), new Output(route.numbers().getFirst()));
+          case 1 -> {
+            int number = route.numbers().getFirst();
+            yield List.of(
+                route.isSealed() ? new LoadIfLive(number, true) : new SetInPort(0),
+                new Output(number));
+          }
           default -> List.of(new SetInPort(0), new OutputToLive(route.numbers(), route.balanced()));
         };
     return List.of(

@@ -22,7 +22,23 @@ public record BridgeInterface(
     int requested,
     int pin,
     boolean hasCarrier,
-    Role role) {
+    Role role,
+    Seal seal) {
+
+  /**
+   * The tables know an interface only by its number, which may pass to another while no agent runs.
+   * But they can ask whether a port is live, and one with passive LACP and no partner is not. So an
+   * agent sets that in the row of a machine's interface. The setting goes with the row, and the
+   * tables serve the number only while it is not live.
+   */
+  public enum Seal {
+    /** It is no virtual device by itself, or somebody else has set its LACP. */
+    IMPOSSIBLE,
+    ABSENT,
+    /** It is live all the same: the switch has yet to act, or the machine speaks LACP. */
+    SET,
+    HOLDING
+  }
 
   /** Its place in a bond, in the order in which members are tried. */
   public enum Role {

@@ -1,6 +1,7 @@
 package dev.hitless.agent.core.ports;
 
 import dev.hitless.agent.core.ports.BridgeInterface.Role;
+import dev.hitless.agent.core.ports.BridgeInterface.Seal;
 import dev.hitless.policy.InterfaceIds;
 import dev.hitless.policy.Peering;
 import dev.hitless.protocol.Feature;
@@ -228,6 +229,30 @@ public final class PortBindings {
       }
     }
     return changes;
+  }
+
+  /** Those of the bridge's interfaces whose {@link Seal} must be set, or else removed. */
+  public Map<BridgeInterface, Boolean> sealChanges(List<BridgeInterface> all) {
+    var wanted = new HashSet<BridgeInterface>();
+    named.forEach(port -> wanted.addAll(serving(port)));
+    var changes = new LinkedHashMap<BridgeInterface, Boolean>();
+    for (BridgeInterface each : all) {
+      if (each.seal() == Seal.ABSENT && wanted.contains(each)) {
+        changes.put(each, true);
+      } else if ((each.seal() == Seal.SET || each.seal() == Seal.HOLDING)
+          && (each.role() != Role.ALONE || !wanted.contains(each))) {
+        changes.put(each, false);
+      }
+    }
+    return Feature.SEALED_INTERFACES.isOnAt(level) ? changes : Map.of();
+  }
+
+  /** Whether the port's entries are to serve its interface only while that has its seal. */
+  public boolean isSealed(int port) {
+    return isNamed(port)
+        && serving(port).size() == 1
+        && serving(port).getFirst().role() == Role.ALONE
+        && serving(port).getFirst().seal() == Seal.HOLDING;
   }
 
   private boolean needsPin(BridgeInterface each, Set<Integer> inService) {

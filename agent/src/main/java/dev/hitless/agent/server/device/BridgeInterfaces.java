@@ -7,6 +7,7 @@ import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.ports.BridgeInterface;
 import dev.hitless.agent.core.ports.BridgeInterface.Role;
+import dev.hitless.agent.core.ports.BridgeInterface.Seal;
 import dev.hitless.agent.core.ports.Origin;
 import dev.hitless.agent.core.ports.StoredBindings;
 import dev.hitless.agent.server.device.Ovsdb.Row;
@@ -46,10 +47,16 @@ record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
   /** Its value is the agent's request, and then the one that it has replaced, or 0. */
   private static final String PIN = "hitless-pin";
 
+  private static final String LACP = "lacp";
+  private static final String PASSIVE = "passive";
+
+  /** In a port's ids: its LACP is an agent's {@link Seal}. */
+  private static final String SEAL = "hitless-seal";
+
   private static final Pattern PIN_VALUE = Pattern.compile("([1-9][0-9]{0,4})-for-([0-9]{1,5})");
 
   static final List<String> PORT_COLUMNS =
-      List.of("name", "interfaces", "bond_mode", "bond_active_slave");
+      List.of("name", "interfaces", "bond_mode", "bond_active_slave", LACP, IDS);
   static final List<String> INTERFACE_COLUMNS =
       List.of(
           "name",
@@ -80,6 +87,7 @@ record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
                           changes.add(storing(kind, before.getOrDefault(kind, Map.of()), after)));
             }
             request.pins().forEach((each, pin) -> changes.addAll(pinning(each, pin)));
+            request.seals().forEach((each, isSet) -> changes.addAll(sealing(each, isSet)));
             if (!changes.isEmpty()) {
               database.transact(changes);
             }
@@ -178,6 +186,33 @@ record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
         Ovsdb.update("Interface", unchanged, Map.of(REQUEST, requestOf(each, pin))));
   }
 
+  private static List<Map<String, ?>> sealing(BridgeInterface each, boolean isSet) {
+    List<?> unchanged =
+        List.of(List.of("name", "==", each.group()), List.of(LACP, "==", lacpOf(!isSet)));
+    return List.of(
+        Ovsdb.mutate(
+            "Port",
+            unchanged,
+            List.of(isSet ? Ovsdb.insert(IDS, SEAL, "true") : Ovsdb.delete(IDS, SEAL))),
+        Ovsdb.update("Port", unchanged, Map.of(LACP, lacpOf(isSet))));
+  }
+
+  private static List<?> lacpOf(boolean isSealed) {
+    return List.of("set", isSealed ? List.of(PASSIVE) : List.of());
+  }
+
+  private static Seal sealOf(Row member, Row port, PortState state) {
+    if (port.map(IDS).containsKey(SEAL) && port.text(LACP).equals(PASSIVE)) {
+      return state.hasCarrier() && !state.isFailing() ? Seal.SET : Seal.HOLDING;
+    }
+    return port.optional(LACP).isEmpty()
+            && roleOf(member, port) == Role.ALONE
+            && TYPES_OF_OTHERS_DEVICES.contains(member.text("type"))
+            && burnedInAddressOf(member).isEmpty()
+        ? Seal.ABSENT
+        : Seal.IMPOSSIBLE;
+  }
+
   private static List<?> requestOf(BridgeInterface each, int pin) {
     int number = pin > 0 ? pin : each.requested();
     return List.of("set", number == 0 ? List.of() : List.of(number));
@@ -244,7 +279,8 @@ record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
         requested,
         pin,
         state.hasCarrier(),
-        roleOf(row, port));
+        roleOf(row, port),
+        sealOf(row, port, state));
   }
 
   private static Origin.Device deviceOf(Row row) {

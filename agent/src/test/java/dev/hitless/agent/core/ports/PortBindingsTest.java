@@ -3,6 +3,7 @@ package dev.hitless.agent.core.ports;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.agent.core.ports.BridgeInterface.Role;
+import dev.hitless.agent.core.ports.BridgeInterface.Seal;
 import dev.hitless.agent.core.ports.Origin.Device;
 import dev.hitless.protocol.FormatLevel;
 import java.util.ArrayList;
@@ -71,7 +72,17 @@ class PortBindingsTest {
   void anAttachmentThatNamesAnInterfaceDoesNotTakeItFromAPortThatHasItByNumber() {
     var tap =
         new BridgeInterface(
-            "tap", "x", FIRST, "tap", FIRST, 9, 0, 0, true, BridgeInterface.Role.ALONE);
+            "tap",
+            "x",
+            FIRST,
+            "tap",
+            FIRST,
+            9,
+            0,
+            0,
+            true,
+            BridgeInterface.Role.ALONE,
+            Seal.IMPOSSIBLE);
     Map<Integer, String> ids = Map.of(40_000, "x");
 
     assertThat(
@@ -174,7 +185,7 @@ class PortBindingsTest {
   private static BridgeInterface vault(Origin origin, int requested) {
     var ofPort = new Origin(origin.bridge(), "port", "");
     return new BridgeInterface(
-        "vault", "", origin, "vault", ofPort, 9, requested, 0, true, Role.ALONE);
+        "vault", "", origin, "vault", ofPort, 9, requested, 0, true, Role.ALONE, Seal.IMPOSSIBLE);
   }
 
   private static List<BridgeInterface> randomInterfaces(Random random) {
@@ -194,7 +205,8 @@ class PortBindingsTest {
               random.nextBoolean() ? 0 : random.nextInt(PORTS),
               0,
               random.nextBoolean(),
-              bonded ? Role.STANDBY : Role.ALONE));
+              bonded ? Role.STANDBY : Role.ALONE,
+              Seal.IMPOSSIBLE));
     }
     return interfaces;
   }

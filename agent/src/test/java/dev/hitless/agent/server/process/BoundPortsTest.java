@@ -14,11 +14,18 @@ import dev.hitless.agent.core.ports.Origin;
 import dev.hitless.agent.server.process.FakeController.Peer;
 import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.ovs.PrivateOvs;
+import dev.hitless.policy.Action.NextStage;
 import dev.hitless.policy.Addressing;
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Condition;
+import dev.hitless.policy.Entry;
+import dev.hitless.policy.Groups;
 import dev.hitless.policy.InterfaceIds;
 import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Prefix;
+import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.Stamp;
 import dev.hitless.policy.Version;
@@ -31,6 +38,7 @@ import dev.hitless.wire.api.PortStatus;
 import dev.hitless.wire.api.PortStatus.State;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -213,6 +221,74 @@ class BoundPortsTest {
     }
 
     await().atMost(Site.PATIENCE).untilAsserted(() -> assertShutOut("vault"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"del-port vault -- add-port br0 vault", "del-port vault -- add-port br0 lodger"})
+  void theTablesThemselvesShutOutWhateverTakesANamedInterfacesNumber(String replacing)
+      throws Exception {
+    serveASealedInterface();
+    assertASuccessorRewritesNothing();
+    agent.stop(Site.ID);
+    assertTalksUntagged("without an agent");
+
+    String name = replacing.substring(replacing.lastIndexOf(' ') + 1);
+    vsctl("%s -- set interface %s type=dummy ofport_request=2".formatted(replacing, name));
+    ovs.appctl("netdev-dummy/set-admin-state", name, "up");
+
+    assertThat(vsctl("get interface " + name + " ofport")).isEqualTo("2");
+    await().atMost(Site.PATIENCE).until(() -> exits("till", 2).isEmpty());
+    assertThat(exitsOf("in_port=" + name, 1)).isEmpty();
+  }
+
+  @Test
+  void aSealOutlastsARestartAndEndsWithItsAttachment() throws Exception {
+    serveASealedInterface();
+
+    ovs.powerOff();
+    ovs.powerOn();
+    peer = site.nextHello();
+    settle();
+    assertTalksUntagged("after the restart");
+
+    commit(2, Slice.of(attachment(1, 20)));
+    await().atMost(Site.PATIENCE).until(() -> vsctl("get port vault lacp").equals("[]"));
+    assertThat(vsctl("get port vault external_ids")).isEqualTo("{}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lacp=off", "other_config:lacp-fallback-ab=true"})
+  void anInterfaceWhoseSealDoesNotHoldIsServedWithoutIt(String setting) throws Exception {
+    serveASealedInterface();
+
+    vsctl("set port vault " + setting);
+
+    await().atMost(Site.PATIENCE).until(() -> !ovs.ofctl("dump-flows").contains("bundle_load"));
+    assertTalksUntagged("with " + setting);
+  }
+
+  @Test
+  void aSealedInterfacesPacketsMayPassEveryStage() throws Exception {
+    serveASealedInterface();
+    Slice named = untaggedAt(InterfaceIds.portsOf("host-2").getFirst(), "host-2");
+    var entries = new ArrayList<Entry>();
+    for (int stage = 0; stage < NextStage.HIGHEST; stage++) {
+      var next = new NextStage(stage + 1, Groups.NONE, Groups.NONE);
+      entries.add(new Rule(200, Match.of(List.of(Condition.of(MatchField.STAGE, stage))), next));
+    }
+
+    commit(2, Slice.of(entries).with(named));
+
+    assertTalksUntagged("after all stages");
+  }
+
+  private void serveASealedInterface() throws IOException {
+    plug("vault", "external_ids:iface-id=host-2");
+    commit(1, untaggedAt(InterfaceIds.portsOf("host-2").getFirst(), "host-2"));
+    await().atMost(Site.PATIENCE).until(() -> ovs.ofctl("dump-flows").contains("bundle_load"));
+    settle();
+    assertTalksUntagged("with its seal");
   }
 
   @Test
@@ -1206,14 +1282,15 @@ class BoundPortsTest {
   @Test
   void aRestoreBringsBackAnAttachmentThatTheSwitchNeverSaw() throws Exception {
     plug("vault");
+    commit(1, Slice.of(attachment(1, 20)));
     attachTenant8(1);
     Order.Builder rows = write(1, 7, settled(9, SLICE));
     rows.getWriteBuilder().clearStamp().setKeepStamp(true).addMissedTenures(missTenure());
 
     assertThat(peer.ask(rows).join().hasWritten()).isTrue();
-    settle();
+    refill(7, SLICE);
 
-    assertThat(port().getBarredVlansList()).isEmpty();
+    assertThat(exits("till", 2)).containsExactly("vault");
   }
 
   @ParameterizedTest

@@ -93,7 +93,7 @@ final class Bridge {
         yield new Event.Applied();
       }
       case Effect.SetLimits(int capacity, _) -> new Event.LimitsSet(capacity);
-      case Effect.SyncInterfaces(var before, var after, var changes) -> {
+      case Effect.SyncInterfaces(var before, var after, var changes, _) -> {
         changes.forEach(
             (each, pin) -> {
               if (each.name().equals(interfaces.get(each.number()))) {
@@ -154,6 +154,7 @@ final class Bridge {
         0,
         pins.getOrDefault(name, 0),
         true,
-        BridgeInterface.Role.ALONE);
+        BridgeInterface.Role.ALONE,
+        BridgeInterface.Seal.IMPOSSIBLE);
   }
 }

@@ -165,6 +165,7 @@ public final class Pipeline {
                     FlowAction.ChooseLive.BITS,
                     choose(choice)));
         case FlowAction.OutputToLive _,
+            FlowAction.LoadIfLive _,
             FlowAction.VisitUntagged _,
             FlowAction.VisitAsConnectionEnd _,
             FlowAction.TrackCopy _ ->

@@ -114,6 +114,7 @@ final class ActionLists {
                         .toList(),
                     list);
             case FlowAction.OutputToLive _,
+                FlowAction.LoadIfLive _,
                 FlowAction.VisitUntagged _,
                 FlowAction.VisitAsConnectionEnd _,
                 FlowAction.TrackCopy _ ->

@@ -109,6 +109,7 @@ public final class Validation {
         }
         // This switch has no bonds, and its tracker holds no fragments.
         case FlowAction.OutputToLive _,
+            FlowAction.LoadIfLive _,
             FlowAction.VisitUntagged _,
             FlowAction.VisitAsConnectionEnd _,
             FlowAction.TrackCopy _ ->
