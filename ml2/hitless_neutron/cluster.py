@@ -1,5 +1,6 @@
 """Calls to the controllers, with failover."""
 
+import contextlib
 import time
 import uuid
 from dataclasses import dataclass, field, replace
@@ -13,6 +14,7 @@ from .items import items_in, ports_in, sample_of
 from .model import Items
 
 _PAUSE_S = 0.2
+_PING_S = 1
 
 
 class Unavailable(Exception):
@@ -56,6 +58,7 @@ class Cluster:
         self._session.trust_env = False
         self._preferred = 0
         self._was_unavailable = False
+        self._next_probe = 0.0
 
     def has_switch(self, switch: str) -> bool:
         return self._get(f"switches/{quote(switch, safe='')}") is not None
@@ -118,13 +121,20 @@ class Cluster:
         """Waits for that version. Returns the only switches where it is not in force, or None if that isn't known."""
         if tenant.is_in_force:
             return []
-        latest = self._get(f"tenants/{tenant.name}/history", pageSize=1) or {}
-        request_id = latest.get("versions", [{}])[0].get("requestId")
-        path = f"tenants/{tenant.name}/commits/{quote(request_id or '', safe='')}"
-        commit = (request_id and self._get(path, wait="IN_FORCE")) or {}
+        commit = self._latest_commit(tenant)
+        if not commit and tenant.has_file:
+            # Only a commit's answer names those switches, and the cluster has forgotten the last one's request id.
+            with contextlib.suppress(Overtaken):
+                self.fence(tenant)
+            commit = self._latest_commit(tenant)
         if commit.get("state") in ("IN_FORCE", "COLLECTED"):
             return []
         return commit["pendingSwitches"] if commit.get("inForceElsewhere") else None
+
+    def _latest_commit(self, tenant: Tenant) -> Any:
+        latest = self._get(f"tenants/{tenant.name}/history", pageSize=1) or {}
+        request_id = (latest.get("versions") or [{}])[0].get("requestId")
+        return (request_id and self._get(f"tenants/{tenant.name}/commits/{quote(request_id, safe='')}", wait="IN_FORCE")) or {}
 
     def _commit(self, tenant: Tenant, **change: Any) -> Tenant:
         """It names its base, since it is only right for the state of Neutron that was read after that version."""
@@ -148,20 +158,15 @@ class Cluster:
         return answer if status == 200 else None
 
     def _call(self, method: str, path: str, attempt_s: float, **content: Any) -> tuple[int, Any]:
-        """During an outage only the first call waits. Later ones try each controller once, so that Neutron stays quick."""
+        """During an outage only the first call waits. Later ones try each controller once, if any answers a ping, so that Neutron stays quick."""
+        if self._was_unavailable and not self._is_any_heard():
+            raise Unavailable("no controller answers")
         deadline = time.monotonic() + (0 if self._was_unavailable else self.timeout_s)
         while True:
             first = self._preferred
             for index in (*range(first, len(self._controllers)), *range(first)):
                 try:
-                    response = self._session.request(
-                        method,
-                        f"https://{self._controllers[index]}/v1/{path}",
-                        headers={"Authorization": f"Bearer {self._token_file.read_text().strip()}"},
-                        verify=self._ca_file,
-                        timeout=(self.timeout_s / 6, attempt_s),
-                        **content,
-                    )
+                    response = self._request(index, method, path, timeout=(self.timeout_s / 6, attempt_s), **content)
                     answer = response.json()
                 except (OSError, ValueError) as error:
                     trouble = f"{self._controllers[index]}: {error}"
@@ -176,3 +181,19 @@ class Cluster:
                 self._was_unavailable = True
                 raise Unavailable(trouble)
             time.sleep(_PAUSE_S)
+
+    def _is_any_heard(self) -> bool:
+        """After a round of pings that failed, the next waits for as long as that one took."""
+        if (began := time.monotonic()) < self._next_probe:
+            return False
+        for index in range(len(self._controllers)):
+            with contextlib.suppress(OSError):
+                if self._request(index, "GET", "ping", timeout=max(_PING_S, self.timeout_s / 30)).status_code < 500:
+                    self._preferred = index
+                    return True
+        self._next_probe = 2 * time.monotonic() - began
+        return False
+
+    def _request(self, index: int, method: str, path: str, **content: Any) -> requests.Response:
+        headers = {"Authorization": f"Bearer {self._token_file.read_text().strip()}"}
+        return self._session.request(method, f"https://{self._controllers[index]}/v1/{path}", headers=headers, verify=self._ca_file, **content)

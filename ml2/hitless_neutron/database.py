@@ -1,6 +1,7 @@
 """Reads Neutron's tables. Its own calls build each port's whole description, which is too slow for a large network."""
 
 import datetime
+import functools
 import json
 import threading
 from collections import defaultdict
@@ -17,11 +18,15 @@ from neutron_lib.db import api as db
 from neutron_lib.db import standard_attr
 from oslo_utils import timeutils
 
-from . import unsupported
+from . import records, unsupported
 from .model import ICMP, ICMP_CODES, ICMPV6, Network, Permission, Port, Service, Subnet, switch_of
 
 _PORT, _BINDING = models_v2.Port, ml2.PortBinding
 _MEMBER, _GROUP, _RULE = securitygroup.SecurityGroupPortBinding, securitygroup.SecurityGroup, securitygroup.SecurityGroupRule
+
+
+class UnknownNetwork(Exception):
+    """Neutron neither has it, nor a record of having deleted it."""
 
 
 def _reading() -> Any:
@@ -46,26 +51,35 @@ class WrittenBindings:
     def __init__(self) -> None:
         self._of_this_request = threading.local()
         for event in "after_insert", "after_update", "after_delete":
-            db.sqla_listen(_BINDING, event, self._note)
+            db.sqla_listen(_BINDING, event, functools.partial(self._note, event == "after_insert"))
 
-    def _note(self, _mapper: Any, _connection: Any, binding: Any) -> None:
-        self._of_this_request.port_id = binding.port_id
+    def _note(self, is_new: bool, _mapper: Any, _connection: Any, binding: Any) -> None:
+        self._of_this_request.last = binding.port_id, binding.host if is_new and binding.status == constants.INACTIVE else None
 
-    def last_port(self) -> str | None:
-        return getattr(self._of_this_request, "port_id", None)
+    def take_last(self) -> tuple[str | None, str | None]:
+        """Its port, and also its host if it is a new inactive binding."""
+        return vars(self._of_this_request).pop("last", (None, None))
 
 
 def networks_of_port(port_id: str) -> list[str]:
     return _networks_of_ports(_PORT.id == port_id)
 
 
-def networks_of_group(group_id: str) -> list[str]:
-    return _networks_of_ports(_MEMBER.port_id == _PORT.id, _MEMBER.security_group_id == group_id)
+def networks_of_groups(group_ids: set[str]) -> set[str]:
+    """Those whose tenants may have the rules of these security groups. A port that leaves between the two reads is in the second."""
+    present = _networks_of_ports(_MEMBER.port_id == _PORT.id, _MEMBER.security_group_id.in_(group_ids))
+    return {*present, *records.networks_just_left_by(group_ids)}
 
 
-def networks_of_address_group(group_id: str) -> list[str]:
-    naming = _RULE.remote_address_group_id == group_id
-    return _networks_of_ports(_MEMBER.port_id == _PORT.id, _RULE.security_group_id == _MEMBER.security_group_id, naming)
+def members_of(group_ids: set[str], network_id: str) -> set[str]:
+    with _reading() as session:
+        members = session.query(_PORT.id).filter(_MEMBER.port_id == _PORT.id, _MEMBER.security_group_id.in_(group_ids))
+        return {row.id for row in members.filter(_PORT.network_id == network_id)}
+
+
+def groups_naming(address_group_id: str) -> set[str]:
+    with _reading() as session:
+        return {row.security_group_id for row in session.query(_RULE.security_group_id).filter_by(remote_address_group_id=address_group_id)}
 
 
 def starting_ports(changed_within: datetime.timedelta) -> dict[str, list[str]]:
@@ -91,12 +105,14 @@ def _networks_of_ports(*conditions: Any) -> list[str]:
 def read(network_id: str, port_ids: set[str] | None = None) -> Network | None:
     """All in one transaction, with only those ports if any are given. None if it has been deleted."""
     with _reading() as session:
-        network = session.query(models_v2.Network.mtu, models_v2.Network.admin_state_up).filter_by(id=network_id).first()
-        if network is None:
-            return None
-        ports = _ports(session, network_id, port_ids, network.admin_state_up)
-        groups = {group for port in ports if port.switches for group in port.groups}
-        return Network(network.mtu, _subnets(session, network_id), ports, _permissions(session, groups))
+        table = models_v2.Network
+        if network := session.query(table.mtu, table.admin_state_up, table.status).filter_by(id=network_id).first():
+            ports = _ports(session, network_id, port_ids, network.admin_state_up)
+            groups = {group for port in ports if port.switches for group in port.groups}
+            return Network(network.mtu, _subnets(session, network_id), ports, _permissions(session, groups), network.status)
+    if not records.deleted_among([network_id]):
+        raise UnknownNetwork("Neutron has no such network, and no record of its deletion")
+    return None
 
 
 def _subnets(session: Any, network_id: str) -> list[Subnet]:
@@ -126,7 +142,7 @@ def _ports(session: Any, network_id: str, port_ids: set[str] | None, is_enabled:
             sorted(addresses[row.id]),
             frozenset(groups[row.id]),
             _switches(bindings[row.id]) if is_enabled and row.admin_state_up else [],
-            row.status == constants.PORT_STATUS_ACTIVE,
+            row.status,
         )
         for row in session.query(_PORT.id, _PORT.mac_address, _PORT.admin_state_up, _PORT.status).filter(*chosen)
         if row.id in bindings

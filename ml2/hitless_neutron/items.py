@@ -30,7 +30,8 @@ def ports_in(keys: Iterable[Key]) -> set[str]:
     return {name.removeprefix("port-").removesuffix(SECOND_PLACE) for section, name in keys if section == "endpoints"}
 
 
-def items_of(network: Network | None) -> Items:
+def items_of(network: Network | None, stored: Items | None = None) -> Items:
+    """A port's addresses keep the order that they have in `stored`, and new ones go last, since DHCP leases the first."""
     if network is None:
         return {}
     ports = [port for port in network.ports if port.switches and port.addresses]
@@ -39,7 +40,9 @@ def items_of(network: Network | None) -> Items:
     items |= {("groups", rules.name_of(profile)): [] for profile in profiles}
     items |= {("subnets", f"subnet-{subnet.id}"): _subnet(subnet, network.mtu) for subnet in network.subnets}
     for port in ports:
-        machine = {"interface": port.id, "mac": port.mac, "addresses": port.addresses, "groups": [rules.name_of(port.groups)]}
+        earlier = (stored or {}).get(places_of(port.id)[0], {}).get("addresses", [])
+        addresses = list(dict.fromkeys([*(each for each in earlier if each in port.addresses), *port.addresses]))
+        machine = {"interface": port.id, "mac": port.mac, "addresses": addresses, "groups": [rules.name_of(port.groups)]}
         items |= {place: {"switch": switch, **machine} for place, switch in zip(places_of(port.id), port.switches)}
     return items
 

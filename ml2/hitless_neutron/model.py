@@ -52,7 +52,7 @@ class Port:
     groups: frozenset[str]
     # None if it is unbound or disabled, and two while its machine moves. Its active binding comes first.
     switches: list[str]
-    is_active: bool
+    status: str
 
 
 @dataclass(frozen=True)
@@ -62,6 +62,7 @@ class Network:
     ports: list[Port]
     # By security group.
     permissions: dict[str, list[Permission]]
+    status: str = "ACTIVE"
 
 
 def switch_of(host: str) -> str:

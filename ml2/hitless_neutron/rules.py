@@ -10,7 +10,7 @@ Any side of a rule is then a list of profiles, and a machine with a known profil
 import hashlib
 import json
 from collections import defaultdict
-from itertools import product
+from itertools import combinations, islice, product
 from typing import Any
 
 from .model import ICMP, ICMP_CODES, ICMPV6, SCTP, TCP, UDP, Items, Permission, Prefix, Service
@@ -19,12 +19,21 @@ Profile = frozenset[str]
 
 _PROTOCOL_NAMES = {ICMP: "icmp", TCP: "tcp", UDP: "udp", ICMPV6: "icmpv6", SCTP: "sctp"}
 _OTHER_VERSION = {4: "::/0", 6: "0.0.0.0/0"}
+# Enough for any part of 14 security groups.
+_MOST_GUESSES = 2**14
 
 
 def name_of(profile: Profile) -> str:
     if len(profile) > 1:
         return f"sgs-{_digest(sorted(profile))}"
     return f"sg-{next(iter(profile), 'none')}"
+
+
+def part_named(name: str, profile: Profile) -> Profile | None:
+    """The profile of that name, if that one has all of its security groups and more. A digest can only be guessed at."""
+    sizes = dict.fromkeys(size for size in (0, 1, *reversed(range(len(profile)))) if size < len(profile))
+    parts = (frozenset(each) for size in sizes for each in combinations(profile, size))
+    return next((part for part in islice(parts, _MOST_GUESSES) if name_of(part) == name), None)
 
 
 def rules_of(profiles: set[Profile], permissions: dict[str, list[Permission]], subnets: list[Prefix]) -> Items:

@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -72,6 +73,12 @@ from neutron.db.migration.models import head
 head.get_metadata().create_all(sqlalchemy.create_engine(sys.argv[1]))
 """
 SERVE = "from neutron.cmd.eventlet.server import main; main()"
+SERVE_RPC = "from neutron.cmd.eventlet.server import main_rpc_eventlet; main_rpc_eventlet()"
+SERVE_API = """
+from neutron.cmd.eventlet.server import main_api_eventlet
+from wsgiref import simple_server
+simple_server.make_server("127.0.0.1", 9696, main_api_eventlet()).serve_forever()
+"""
 
 
 class Server:
@@ -80,7 +87,7 @@ class Server:
         self._socket = folder / "database.sock"
         self._database_url = f"mysql+pymysql://root@/neutron?unix_socket={self._socket}"
         self._database: subprocess.Popen[bytes] | None = None
-        self._neutron: subprocess.Popen[bytes] | None = None
+        self._neutron: list[subprocess.Popen[bytes]] = []
         self.log = folder / "neutron.log"
 
     def _spawn(self, log: Path, *command: object, **environment: str) -> subprocess.Popen[bytes]:
@@ -104,7 +111,8 @@ class Server:
         until("MariaDB answered", created)
         run(sys.executable, "-c", MAKE_TABLES, self._database_url)
 
-    def start(self, fabric: Fabric, sweep_interval_s: int) -> None:
+    def start(self, fabric: Fabric, sweep_interval_s: int, is_split: bool = False) -> None:
+        """It is split as Debian's packages are, into an API under a web server and `neutron-rpc-server`, or else one `neutron-server`."""
         token = self._folder / "token"
         if not token.exists():
             rights = "--role operator --tenant neutron-* --port *:32768-65000"
@@ -121,11 +129,13 @@ class Server:
                 sweep_interval=sweep_interval_s,
             )
         )
-        started = self._spawn(self.log, sys.executable, "-B", "-c", SERVE, "--config-file", settings, PYTHONPATH=str(ROOT / "ml2"))
-        self._neutron = started
+        self._neutron = [
+            self._spawn(self.log, sys.executable, "-B", "-c", program, "--config-file", settings, PYTHONPATH=str(ROOT / "ml2"))
+            for program in ([SERVE_API, SERVE_RPC] if is_split else [SERVE])
+        ]
 
         def answers() -> bool:
-            assert started.poll() is None, self.log.read_text()[-5000:]
+            assert all(each.poll() is None for each in self._neutron), self.log.read_text()[-5000:]
             with contextlib.suppress(OSError):
                 self.ask("GET", "ports")
                 return True
@@ -134,11 +144,28 @@ class Server:
         until("Neutron answered", answers)
 
     def kill(self) -> None:
-        _kill(self._neutron)
+        for process in self._neutron:
+            _kill(process)
 
     def stop(self) -> None:
-        _kill(self._neutron)
+        self.kill()
         _kill(self._database)
+
+    @contextlib.contextmanager
+    def without_token(self) -> Iterator[None]:
+        """The driver's calls then fail at once, as they do later in an outage."""
+        file = self._folder / "token"
+        token = file.read_text()
+        file.write_text("wrong")
+        try:
+            yield
+        finally:
+            file.write_text(token)
+
+    def execute(self, statement: str, *values: str) -> None:
+        """Changes the database behind Neutron's back."""
+        with pymysql.connect(unix_socket=str(self._socket), database="neutron", autocommit=True) as connection:
+            connection.cursor().execute(statement, values or None)
 
     def call(self, method: str, path: str, body: object = None) -> requests.Response:
         return requests.request(method, f"{URL}/v2.0/{path}", json=body, timeout=2 * PATIENCE_S)

@@ -6,6 +6,7 @@ import random
 import shutil
 import tempfile
 import unittest
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -77,8 +78,16 @@ def change_port(port_id, **keys):
     return neutron.ask("PUT", f"ports/{port_id}", {"port": keys})
 
 
-def await_status(port_id, status):
-    until(f"port {port_id} was {status}", lambda: neutron.ask("GET", f"ports/{port_id}")["status"] == status)
+def status_of(resource_id, kind="port"):
+    return neutron.ask("GET", f"{kind}s/{resource_id}")["status"]
+
+
+def await_status(resource_id, status, kind="port"):
+    until(f"{kind} {resource_id} was {status}", lambda: status_of(resource_id, kind) == status)
+
+
+def fixed(*addresses):
+    return [{"ip_address": each} for each in addresses]
 
 
 def tenant_of(network, query=""):
@@ -92,6 +101,12 @@ def places_in(network, query=""):
 def has_tenant(network):
     tenant = tenant_of(network)
     return bool(tenant) and not tenant.get("deleted")
+
+
+def apply_file(tenant, machine):
+    file = folder / "tenant.yaml"
+    file.write_text(f"tenant: {tenant}\nendpoints:\n  machine: {machine}\n")
+    fabric.commit("apply", "-f", file)
 
 
 def block_in(network):
@@ -317,6 +332,36 @@ class Calls(Case):
         self.assertIn(3000, [rule["priority"] for rule in tenant_of(network)["rules"]])
         change_port(db.id, **{"binding:profile": {}})
 
+    def test_a_migration_is_called_off_if_its_second_place_is_refused(self):
+        network = new_network()
+        port = new_port(network, "leaf-1", [])["id"]
+        # The machine's interface belongs to another tenant there.
+        apply_file("squatter", f"{{switch: leaf-2, interface: '{port}', address: 10.0.1.5}}")
+        answer = neutron.call("POST", f"ports/{port}/bindings", {"binding": {"host": "leaf-2"}})
+        self.assertEqual(answer.status_code, 409, answer.text)
+        self.assertEqual([each["host"] for each in neutron.ask("GET", f"ports/{port}/bindings")], ["leaf-1"])
+        self.assertEqual(places_in(network), {("leaf-1", port)})
+
+    def test_a_rule_is_deleted_also_where_the_last_port_of_its_group_has_left_and_is_still_served(self):
+        network, group, other = new_network(), new_group(), new_group()
+        rule = allow_in(group, 22)
+        web, db = self.booted(new_port(network, "leaf-1", [other]), new_port(network, "leaf-2", [group]))
+        with neutron.without_token():
+            change_port(db.id, security_groups=[other])
+        neutron.ask("DELETE", f"security-group-rules/{rule}")
+        self.assertExact([web, db], [])
+
+    def test_a_change_is_sent_though_another_call_binds_the_port_first(self):
+        network, group = new_network(), new_group()
+        port = new_port(network, "leaf-1", [group])["id"]
+        # As the other call leaves it for a moment. It then binds the port while this call's change is being stored.
+        neutron.execute("update ml2_port_bindings set vif_type = 'unbound' where port_id = %s", port)
+        binding = "update ml2_port_bindings set vif_type = 'ovs' where port_id = old.port_id"
+        neutron.execute(f"create trigger other_call after delete on securitygroupportbindings for each row {binding}")
+        self.addCleanup(neutron.execute, "drop trigger other_call")
+        change_port(port, security_groups=[])
+        self.assertIn("groups: [sg-none]", tenant_of(network)["source"])
+
     def test_an_operators_commit_is_not_confirmed_by_the_driver(self):
         network, group = new_network(), new_group()
         ports = [new_port(network, "leaf-1", [group])]
@@ -394,3 +439,38 @@ class Faults(Case):
         until("the rule was gone", lambda: "name: open" not in tenant_of(network)["source"])
         late.stop()
         await_status(late.id, "DOWN")
+
+
+class UnderAWebServer(Case):
+    """Only `neutron-rpc-server` can do the background work here."""
+
+    @classmethod
+    def setUpClass(cls):
+        neutron.kill()
+        neutron.start(fabric, sweep_interval_s=1, is_split=True)
+
+    def test_a_rule_whose_deletion_was_not_sent_shows_until_a_sweep_has_sent_it(self):
+        network, group = new_network(), new_group()
+        rule = allow_in(group, 22)
+        web, db = self.booted(new_port(network, "leaf-1", []), new_port(network, "leaf-2", [group]))
+        with neutron.without_token():
+            neutron.ask("DELETE", f"security-group-rules/{rule}")
+            self.assertEqual([status_of(network, "network"), status_of(web.id), status_of(db.id)], ["ERROR", "ACTIVE", "ERROR"])
+        await_status(db.id, "ACTIVE")
+        await_status(network, "ACTIVE", "network")
+        self.assertNotIn("ports:", tenant_of(network)["source"])
+
+    def test_a_sweep_deletes_only_the_tenants_of_networks_that_this_cloud_has_deleted(self):
+        foreign, forgotten, deleted = str(uuid.uuid4()), neutron.create("network")["id"], new_network()
+        port = new_port(deleted, "leaf-1", [])["id"]
+        # One is another cloud's, and the other is missing as it is after a restore of an old database.
+        neutron.execute("delete from networks where id = %s", forgotten)
+        for network in foreign, forgotten:
+            apply_file(f"neutron-{network}", f"{{switch: leaf-1, interface: '{network}', address: 10.0.1.5}}")
+        with neutron.without_token():
+            neutron.ask("DELETE", f"ports/{port}")
+            neutron.ask("DELETE", f"networks/{deleted}")
+        until("the deleted network's tenant was gone", lambda: not has_tenant(deleted))
+        for network in foreign, forgotten:
+            until("the operator was told", lambda network=network: f"neutron-{network} is left as it is" in neutron.log.read_text() or not has_tenant(network))
+            self.assertTrue(has_tenant(network))

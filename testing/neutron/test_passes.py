@@ -12,12 +12,13 @@ import yaml
 from ml2.hitless_neutron.cluster import Overtaken, Refused, Tenant
 from ml2.hitless_neutron.items import items_in, items_of, places_of, ports_in, sample_of
 from ml2.hitless_neutron.model import TCP, Network, Permission, Port, Service, Subnet
+from ml2.hitless_neutron.rules import name_of
 from ml2.hitless_neutron.sync import Pass
 
 
 def network(ports, *open_ports):
     """Each port is given as its number and its switches."""
-    machines = [Port(f"{n}", f"02:00:00:00:00:{n:02}", [f"10.0.0.{n}"], frozenset("g"), on.split(), False) for n, on in ports.items()]
+    machines = [Port(f"{n}", f"02:00:00:00:00:{n:02}", [f"10.0.0.{n}"], frozenset("g"), on.split(), "DOWN") for n, on in ports.items()]
     rules = [Permission(True, 4, Service()), *(Permission(False, 4, Service(TCP, (each, each))) for each in open_ports)]
     return Network(1500, [Subnet("s", ip_network("10.0.0.0/24"), None, False, [])], machines, {"g": rules})
 
@@ -96,6 +97,11 @@ def is_on_the_bad_switch(_, value):
 def with_port(base, number, switch, groups):
     port = replace(network({number: switch}).ports[0], groups=frozenset(groups))
     return replace(base, ports=[*(each for each in base.ports if each.id != port.id), port])
+
+
+def with_addresses(base, number, *hosts):
+    addresses = sorted(f"10.0.0.{each}" for each in hosts)
+    return replace(base, ports=[replace(each, addresses=addresses) if each.id == str(number) else each for each in base.ports])
 
 
 def open_ports(items, source, target):
@@ -223,15 +229,15 @@ class Passes(unittest.TestCase):
             self.assertEqual(open_ports(items, 1, 2), ports)
 
     def test_a_stuck_change_of_one_machine_cuts_off_no_other_when_a_new_profile_boots(self):
-        for groups in "g", "gk":
+        for groups in "g", "gk", "k":
             with self.subTest(groups):
                 self.world = World(network({1: "a", 2: "a", 3: "a"}, 22))
                 self.world.refusal_of = lambda *item: is_on_the_bad_switch(*item) and "SWITCH_UNREACHABLE"
                 self.world.sync(with_port(with_port(self.world.network, 3, "bad", groups), 4, "a", "gh"), set(places_of("4")))
                 self.assertAlwaysOpen({22})
                 self.assertEqual(open_ports(self.world.tenant.items, 4, 1), {22})
-                # It may keep its old place, but not its old groups.
-                self.assertEqual(("endpoints", "port-3") in self.world.tenant.items, groups == "g")
+                # It may keep its old place, but no group that it has lost.
+                self.assertEqual(self.world.tenant.items.get(("endpoints", "port-3"), {}).get("groups"), ["sg-g"] if "g" in groups else None)
 
     def test_a_new_profile_cuts_nothing_among_very_many_rules(self):
         self.world = World(network({1: "a", 2: "a"}, *range(1, 1500)))
@@ -280,6 +286,55 @@ class Passes(unittest.TestCase):
         self.world.refusal_of = is_on_the_bad_switch
         self.world.sync(network({1: "a", 2: "bad"}, 22))
         self.assertEqual(self.world.tenant.items, items_of(network({1: "a"}, 22)))
+
+    def refuse_address(self, address):
+        self.world.refusal_of = lambda key, value: key[0] == "endpoints" and value and address in value["addresses"] and "INVALID"
+
+    def test_a_machine_that_is_refused_a_further_address_stays_as_it_was(self):
+        self.world = World(network({1: "a", 2: "a b"}, 22))
+        self.refuse_address("10.0.0.99")
+        self.world.sync(with_addresses(self.world.network, 2, 2, 99))
+        self.assertEqual(self.world.history, [])
+
+    def test_a_machine_that_is_refused_another_address_loses_only_the_one_that_it_gave_up(self):
+        self.world = World(with_addresses(network({1: "a", 2: "a b"}, 22), 2, 2, 50))
+        self.refuse_address("10.0.0.99")
+        self.world.sync(with_addresses(self.world.network, 2, 2, 99))
+        self.assertEqual(self.world.history, [items_of(network({1: "a", 2: "a b"}, 22))])
+        self.world.sync(with_addresses(self.world.network, 2, 99))
+        self.assertEqual(self.world.tenant.items, items_of(network({1: "a"}, 22)))
+
+    def test_a_machine_that_has_moved_keeps_its_second_place_until_the_first_can_follow(self):
+        for insists_on in None, set(), set(places_of("2")):
+            with self.subTest(insists_on):
+                self.world = World(network({1: "a", 2: "a b"}, 22))
+                self.world.refusal_of = lambda key, value: key[0] == "endpoints" and value and "QUOTA"
+                self.world.sync(network({1: "a", 2: "b"}, 22), insists_on)
+                self.assertEqual(self.world.history, [])
+                self.world.refusal_of = lambda *_: None
+                self.world.sync(self.world.network)
+                self.assertEqual(self.world.history, [items_of(network({1: "a", 2: "b"}, 22))])
+
+    def test_a_machine_that_is_refused_a_further_group_keeps_its_old_ones_and_rules_still_go(self):
+        for before, after in ("g", "gh"), ("gh", "ghkm"):
+            with self.subTest(before):
+                self.world = World(with_port(network({1: "a"}, 22, 80), 2, "a", before))
+                refused = {name_of(frozenset(after))}
+                self.world.refusal_of = lambda key, value, refused=refused: key[1] in refused and value is not None and "TABLE_FULL"
+                self.world.sync(with_port(network({1: "a"}, 22), 2, "a", after))
+                self.assertEqual(self.world.history, [items_of(with_port(network({1: "a"}, 22), 2, "a", before))])
+
+    def test_a_machine_gets_its_further_group_beside_a_rule_that_is_refused(self):
+        self.world = World(network({1: "a", 2: "a"}, 22))
+        self.world.refusal_of = lambda key, value: key[0] == "rules" and value and value["allow"]["ports"] == "80" and "TABLE_FULL"
+        self.world.sync(with_port(network({1: "a"}, 22, 80), 2, "a", "gh"))
+        self.assertAlwaysOpen({22})
+        self.assertEqual(self.world.tenant.items, items_of(with_port(network({1: "a"}, 22), 2, "a", "gh")))
+
+    def test_a_further_address_goes_last_so_that_the_lease_stays(self):
+        self.world = World(network({30: "a b"}, 22))
+        self.world.sync(with_addresses(self.world.network, 30, 30, 200))
+        self.assertEqual([self.world.tenant.items[each]["addresses"] for each in places_of("30")], [["10.0.0.30", "10.0.0.200"]] * 2)
 
     def test_a_second_place_is_not_added_without_its_first(self):
         self.world.refusal_of = is_on_the_bad_switch
