@@ -103,7 +103,8 @@ def has_tenant(network):
     return bool(tenant) and not tenant.get("deleted")
 
 
-def apply_file(tenant, machine):
+def make_tenant(tenant, switch, interface):
+    machine = f"{{switch: {switch}, interface: '{interface}', mac: '52:54:00:00:00:05', address: 10.0.1.5}}"
     file = folder / "tenant.yaml"
     file.write_text(f"tenant: {tenant}\nendpoints:\n  machine: {machine}\n")
     fabric.commit("apply", "-f", file)
@@ -336,7 +337,7 @@ class Calls(Case):
         network = new_network()
         port = new_port(network, "leaf-1", [])["id"]
         # The machine's interface belongs to another tenant there.
-        apply_file("squatter", f"{{switch: leaf-2, interface: '{port}', address: 10.0.1.5}}")
+        make_tenant("squatter", "leaf-2", port)
         answer = neutron.call("POST", f"ports/{port}/bindings", {"binding": {"host": "leaf-2"}})
         self.assertEqual(answer.status_code, 409, answer.text)
         self.assertEqual([each["host"] for each in neutron.ask("GET", f"ports/{port}/bindings")], ["leaf-1"])
@@ -361,6 +362,21 @@ class Calls(Case):
         self.addCleanup(neutron.execute, "drop trigger other_call")
         change_port(port, security_groups=[])
         self.assertIn("groups: [sg-none]", tenant_of(network)["source"])
+
+    def test_a_port_that_gets_another_host_while_it_waits_for_its_status_stays_down(self):
+        network = new_network()
+        ports = [new_port(network, "leaf-1", []) for _ in range(2)]
+        ids = [port["id"] for port in ports]
+        # As soon as either is active, the other is moved.
+        moving = "update ml2_port_bindings set host = 'leaf-2' where new.status = 'ACTIVE' and port_id in (%s, %s) and port_id != new.id"
+        neutron.execute(f"create trigger mover after update on ports for each row {moving} and new.network_id = %s", *ids, network)
+        self.addCleanup(neutron.execute, "drop trigger mover")
+        with neutron.without_token():
+            for port in ports:
+                self.plugged(port)
+            until("both were up", lambda: len(tenant_of(network, "?withNetwork=true").get("upInterfaces", [])) == 2)
+        until("both were dealt with", lambda: "leaf-2" in dict(places_in(network)) or {*map(status_of, ids)} == {"ACTIVE"})
+        self.assertCountEqual(map(status_of, ids), ["ACTIVE", "DOWN"])
 
     def test_an_operators_commit_is_not_confirmed_by_the_driver(self):
         network, group = new_network(), new_group()
@@ -466,7 +482,7 @@ class UnderAWebServer(Case):
         # One is another cloud's, and the other is missing as it is after a restore of an old database.
         neutron.execute("delete from networks where id = %s", forgotten)
         for network in foreign, forgotten:
-            apply_file(f"neutron-{network}", f"{{switch: leaf-1, interface: '{network}', address: 10.0.1.5}}")
+            make_tenant(f"neutron-{network}", "leaf-1", network)
         with neutron.without_token():
             neutron.ask("DELETE", f"ports/{port}")
             neutron.ask("DELETE", f"networks/{deleted}")
