@@ -10,12 +10,14 @@ from typing import Any
 import yaml
 
 from . import rules
-from .model import Items, Key, Network, Subnet
+from .model import Items, Key, Network, Prefix, Subnet
 
 SECOND_PLACE = "-next"
 
 _SECTIONS = ("subnets", "groups", "endpoints", "rules")
 _LOWEST_IPV6_MTU = 1280
+# The last addresses of a subnet are meant for anycast (RFC 2526), so ports rarely have them.
+_GATEWAY_CHOICES = 128
 _LINE_OF_A_PORT = re.compile(r"^ +(port-[\w-]+): (\{.*\binterface: .*\})  # added by an edit$", re.MULTILINE)
 _PROFILE = re.compile(r"groups: \[([\w-]+)\]")
 # Only if Neutron has just taken all of them out of their profile must the whole network be read.
@@ -38,24 +40,33 @@ def items_of(network: Network | None, stored: Items | None = None) -> Items:
     profiles = {port.groups for port in ports}
     items = rules.rules_of(profiles, network.permissions, [subnet.prefix for subnet in network.subnets])
     items |= {("groups", rules.name_of(profile)): [] for profile in profiles}
-    items |= {("subnets", f"subnet-{subnet.id}"): _subnet(subnet, network.mtu) for subnet in network.subnets}
+    stored, taken = stored or {}, {address for port in ports for address in port.addresses}
+    for subnet in network.subnets:
+        key = "subnets", f"subnet-{subnet.id}"
+        items[key] = _subnet(subnet, network.mtu, stored.get(key, {}).get("gateway"), taken)
     for port in ports:
-        earlier = (stored or {}).get(places_of(port.id)[0], {}).get("addresses", [])
+        earlier = stored.get(places_of(port.id)[0], {}).get("addresses", [])
         addresses = list(dict.fromkeys([*(each for each in earlier if each in port.addresses), *port.addresses]))
         machine = {"interface": port.id, "mac": port.mac, "addresses": addresses, "groups": [rules.name_of(port.groups)]}
         items |= {place: {"switch": switch, **machine} for place, switch in zip(places_of(port.id), port.switches)}
     return items
 
 
-def _subnet(subnet: Subnet, mtu: int) -> dict[str, Any]:
+def _subnet(subnet: Subnet, mtu: int, stored_gateway: str | None, taken: set[str]) -> dict[str, Any]:
     keys: dict[str, Any] = {"prefix": str(subnet.prefix)}
     is_ipv6 = subnet.prefix.version == 6
     if subnet.gateway:
-        # In IPv6 the router is advertised by a link-local address, so any gateway only stands for a default route.
-        keys["gateway"] = str(subnet.prefix[1]) if is_ipv6 else subnet.gateway
+        keys["gateway"] = _ipv6_gateway(subnet.prefix, stored_gateway, taken) if is_ipv6 else subnet.gateway
     if subnet.has_dhcp:
         keys["dhcp"] = {"dns": subnet.dns} | ({} if is_ipv6 and mtu < _LOWEST_IPV6_MTU else {"mtu": str(mtu)})
     return keys
+
+
+def _ipv6_gateway(prefix: Prefix, stored: str | None, taken: set[str]) -> str:
+    """The router is advertised by a link-local address, so the gateway only stands for a default route. A port that had its address would get none."""
+    choices = [str(prefix[1]), *(str(prefix[-back]) for back in range(2, min(prefix.num_addresses - 1, _GATEWAY_CHOICES)))]
+    free = [each for each in choices if each not in taken] or choices
+    return stored if stored in free else free[0]
 
 
 def sample_of(text: str, port_ids: set[str]) -> tuple[str, set[str]]:

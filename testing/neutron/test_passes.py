@@ -336,6 +336,14 @@ class Passes(unittest.TestCase):
         self.world.sync(with_addresses(self.world.network, 30, 30, 200))
         self.assertEqual([self.world.tenant.items[each]["addresses"] for each in places_of("30")], [["10.0.0.30", "10.0.0.200"]] * 2)
 
+    def test_the_ipv6_gateway_makes_way_for_a_port_with_its_address_and_does_not_come_back(self):
+        subnets = [Subnet("s", ip_network("fd00::/64"), "fd00::", True, [])]
+        ports = [replace(port, addresses=[f"fd00::{port.id}"]) for port in network(dict.fromkeys(range(1, 99), "a")).ports]
+        self.world = World(replace(network({}), subnets=subnets, ports=ports[1:]))
+        for port_id in "1", "2", "3":
+            self.world.sync(replace(self.world.network, ports=ports), set(), {port_id})
+        self.assertEqual([items["subnets", "subnet-s"]["gateway"] for items in self.world.history], ["fd00::ffff:ffff:ffff:fffe"])
+
     def test_a_second_place_is_not_added_without_its_first(self):
         self.world.refusal_of = is_on_the_bad_switch
         self.world.sync(network({1: "a", 2: "bad a"}, 22))
