@@ -156,7 +156,8 @@ class Pass:
         """Each is tried alone, since the refusal may have been another item's."""
         for port_id in random.sample(list(self._held), len(self._held)):
             key = places_of(port_id)[0]
-            if self._only_removes or key in self.given_up or (self._insists_on is not None and key not in self._insists_on):
+            is_stuck = any(place in self.given_up and place in tenant.items for place in places_of(port_id))
+            if self._only_removes or is_stuck or (self._insists_on is not None and key not in self._insists_on):
                 continue
             profile = self._held.pop(port_id)
             edit = self._still_tried(difference(tenant.items, self._wanted)) if self._read_wanted(tenant) else {}
