@@ -8,9 +8,9 @@ import dev.hitless.agent.core.pipeline.MarkEntry;
 import dev.hitless.agent.core.pipeline.PlacedSlice;
 import dev.hitless.agent.core.pipeline.StagedWriteSplitter;
 import dev.hitless.agent.core.pipeline.TrackerFlows;
-import dev.hitless.agent.core.ports.PortUse;
 import dev.hitless.agent.core.tables.InstalledSlice;
 import dev.hitless.agent.core.tables.InstalledTables;
+import dev.hitless.agent.core.tables.StaleConnections;
 import dev.hitless.agent.core.tables.Succession;
 import dev.hitless.agent.core.tables.TablePartition;
 import dev.hitless.agent.core.tables.Zones;
@@ -71,6 +71,7 @@ final class OrderBatch {
   private final Set<Integer> written = new HashSet<>();
   private final List<TenantNumber> staleInCache = new ArrayList<>();
   private final List<Zones.Use> newZones = new ArrayList<>();
+  private final List<StaleConnections> staleConnections = new ArrayList<>();
   private final BatchCounts batchCounts = new BatchCounts();
   private Optional<StagedWriteSplitter> staging = Optional.empty();
   private int peakRules;
@@ -109,6 +110,10 @@ final class OrderBatch {
 
   List<Zones.Use> newZones() {
     return newZones;
+  }
+
+  List<StaleConnections> staleConnections() {
+    return staleConnections;
   }
 
   Optional<StagedWriteSplitter> staging() {
@@ -168,6 +173,9 @@ final class OrderBatch {
     if (!order.hasEcho() && order.getEpoch() != epoch.value()) {
       batchCounts.reject(new Epoch(order.getEpoch()));
       return ReportBuilder.fenced(epoch, epochSeal, tables.mark());
+    }
+    if (!order.hasEcho()) {
+      driftRepair.ports().hear(order.getMark());
     }
     return switch (order.getKindCase()) {
       case ECHO -> echo(order.getEcho());
@@ -252,6 +260,7 @@ final class OrderBatch {
     if (refusal.isPresent()) {
       return refusal.get();
     }
+    StaleConnections.of(write, held, next).ifPresent(staleConnections::add);
     FlowDiff diff = held.changesFor(tenant, placement);
     diff.addTo(bundle);
     peakRules = Math.max(peakRules, tables.usage().rules());
@@ -331,25 +340,33 @@ final class OrderBatch {
     replaced.add(new Replaced(tenant, held));
     written.add(tenant.value());
     Set<Integer> disputed = driftRepair.ports().onAttaching(held, next, write);
-    boolean mayShare = tables.hasSuccessions() || Succession.mayBeIn(next.live());
+    boolean hasBars = driftRepair.ports().hasBarsBeside(tenant.value());
+    boolean mayShare = hasBars || tables.hasSuccessions() || Succession.mayBeIn(next.live());
     if (disputed.isEmpty() && !mayShare && claimAlike(held, next)) {
       tables.put(tenant, next);
       return;
     }
     SortedSet<Integer> before = settings.portsInUse(tables);
+    Set<Integer> unbarred = driftRepair.ports().unbarred(before);
     Map<Integer, String> idsBefore = tables.interfaceIds();
     // Only then do the ports' entries depend on the slices, which are about to change.
     List<Flow> entries = mayShare ? driftRepair.ports().entriesFor(before, idsBefore) : List.of();
     tables.put(tenant, next);
     SortedSet<Integer> after = settings.portsInUse(tables);
     boolean portsChange =
-        !before.equals(after) || !disputed.isEmpty() || !idsBefore.equals(tables.interfaceIds());
+        hasBars
+            || !before.equals(after)
+            || !disputed.isEmpty()
+            || !idsBefore.equals(tables.interfaceIds());
     if (portsChange) {
       entries = mayShare ? entries : driftRepair.ports().entriesFor(before, idsBefore);
-      driftRepair.ports().dispute(disputed);
-      driftRepair.ports().onPortsAdded(before, after, new PortUse(write, next.live()));
+      driftRepair.ports().dispute(disputed, held, next, write);
+      driftRepair
+          .ports()
+          .onPortsAdded(unbarred, driftRepair.ports().unbarred(after), held, next, write);
       FlowDiff.between(BaseFlows.turnbacks(before), BaseFlows.turnbacks(after)).addTo(bundle);
     }
+    driftRepair.ports().onAttachmentsChanged();
     if (portsChange || mayShare) {
       FlowDiff.between(entries, driftRepair.ports().entriesFor(after, tables.interfaceIds()))
           .addTo(bundle);

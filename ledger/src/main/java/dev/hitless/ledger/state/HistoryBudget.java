@@ -5,6 +5,7 @@ import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.ledger.HistoryUsage;
 import dev.hitless.wire.ledger.PackedChange;
@@ -42,13 +43,19 @@ final class HistoryBudget {
         StoredFiles.noting(usage.toBuilder(), version, made.getProvenance())
             .setBytes(usage.getBytes() + sizeOf(step))
             .setSteps(usage.getSteps() + 1)
+            .clearOnlyRemnant()
             .build()
             .toByteArray());
   }
 
   /** Steps up to the expired version may go for their age, and any for the room that they take. */
   void trim(
-      TenantNumber number, Version needed, List<Policy> live, Version expired, Retention kept) {
+      TenantNumber number,
+      Version needed,
+      List<Policy> live,
+      Version expired,
+      Retention kept,
+      int level) {
     HistoryUsage before = usage(number);
     HistoryUsage.Builder usage = before.toBuilder();
     var from = new Version(usage.getTrimmedThrough() + 1);
@@ -68,7 +75,11 @@ final class HistoryBudget {
                 .setSteps(usage.getSteps() - 1)
                 .setTrimmedThrough(version.value());
             if (usage.getHasFiles()) {
-              files.onTrimmed(version, Keys.parse(Step.parser(), step).getProvenance());
+              Step made = Keys.parse(Step.parser(), step);
+              files.onTrimmed(version, made.getProvenance());
+              usage.setTrimmedAtItsFile(
+                  Feature.NOTED_FILE_RULES.isOnAt(level)
+                      && StoredFiles.isAtItsFileAfter(made, usage.getTrimmedAtItsFile()));
             }
             return gone.add(key);
           });
@@ -80,6 +91,35 @@ final class HistoryBudget {
     if (!after.equals(before)) {
       store.put(Keys.historyUsage(number), after.toByteArray());
     }
+  }
+
+  /**
+   * Drops a deleted tenant's steps and files. Its last step stays without its edits, and says who
+   * deleted it and when, so that a rollback to that version deletes it again.
+   */
+  void leaveOnlyRemnant(TenantNumber tenant, Version last) {
+    HistoryUsage before = usage(tenant);
+    var gone = new ArrayList<>(StoredFiles.keysOfKept(store, tenant));
+    before.getSavedList().forEach(each -> gone.add(Keys.savedPolicy(tenant, new Version(each))));
+    store.scan(
+        Keys.step(tenant, new Version(before.getTrimmedThrough())),
+        Keys.step(tenant, last),
+        (key, _) -> gone.add(key));
+    gone.forEach(store::delete);
+    Step.Builder step = Keys.parse(Step.parser(), store.get(Keys.step(tenant, last))).toBuilder();
+    step.clearDifference().clearKeptForRollback().setIsRemnant(true);
+    step.getProvenanceBuilder().clearSource().clearFile().clearWarnings().setDeletes(true);
+    byte[] remnant = step.build().toByteArray();
+    store.put(Keys.step(tenant, last), remnant);
+    store.put(
+        Keys.historyUsage(tenant),
+        HistoryUsage.newBuilder()
+            .setBytes(sizeOf(remnant))
+            .setSteps(1)
+            .setTrimmedThrough(last.value() - 1)
+            .setOnlyRemnant(true)
+            .build()
+            .toByteArray());
   }
 
   private static boolean mayGo(

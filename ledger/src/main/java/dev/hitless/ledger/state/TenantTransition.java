@@ -197,8 +197,9 @@ final class TenantTransition {
     if (ledger.has(Feature.PEER_CONSENTS)) {
       ledger.peerConsents().onCommit(tenant, wave);
     }
+    Tenant noted = ledger.has(Feature.TAKEN_ADDRESSES) ? tenant.notingTakenAddresses(wave) : tenant;
     Tenant committed =
-        tenant.committing(
+        noted.committing(
             wave,
             record,
             ledger.fabric(),
@@ -207,7 +208,9 @@ final class TenantTransition {
     tenants.putOff(
         Math.max(wave.touched().size(), wave.result().edgeCount()),
         () -> countAndStore(tenant, wave, committed));
-    return committed;
+    return ledger.has(Feature.MISSED_TENURES)
+        ? committed.notingMissedTenures(wave, record, ledger.marks().newest())
+        : committed;
   }
 
   /** A tenant that has just committed is unfinished, so nobody reads its slices from the store. */

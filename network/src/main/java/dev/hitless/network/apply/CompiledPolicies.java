@@ -170,7 +170,7 @@ public final class CompiledPolicies {
   }
 
   static boolean tracks(Policy policy) {
-    return policy.switches().stream().anyMatch(id -> policy.sliceOn(id).tracksConnections());
+    return policy.tracksConnections();
   }
 
   /** Whether the policy is what the tenant's last file was compiled to, with any blocks. */
@@ -179,7 +179,8 @@ public final class CompiledPolicies {
         || Blocks.of(tenant.policy()).editsSince(tenant.compiled()).edits().isEmpty();
   }
 
-  private static Set<Port> portsPassedOverBy(Policy policy) {
+  /** The ports that its interfaces would have been given, had no other tenant had them. */
+  public static Set<Port> portsPassedOverBy(Policy policy) {
     var ports = new HashSet<Port>();
     for (SwitchId on : policy.switches()) {
       Slice slice = policy.sliceOn(on);

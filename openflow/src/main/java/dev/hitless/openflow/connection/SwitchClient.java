@@ -15,8 +15,10 @@ import dev.hitless.openflow.flow.FragmentMode;
 import dev.hitless.openflow.flow.PortState;
 import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.flow.RoleState;
+import dev.hitless.openflow.frame.ConnectionKey;
 import dev.hitless.openflow.frame.Headers;
 import dev.hitless.openflow.frame.PortFrame;
+import dev.hitless.openflow.wire.ConnectionFlushCodec;
 import dev.hitless.openflow.wire.FlowDump;
 import dev.hitless.openflow.wire.FlowModCodec;
 import dev.hitless.openflow.wire.FlowMonitorCodec;
@@ -199,7 +201,17 @@ public final class SwitchClient implements AutoCloseable {
 
   /** Makes the connection tracker forget that zone. Open vSwitch lets even a slave do so. */
   public CompletableFuture<Void> flushZone(int zone) {
-    return confirm((out, xid) -> ZoneFlushCodec.write(out, xid, zone));
+    return flush(new ZoneFlushCodec.Flush(zone, List.of()));
+  }
+
+  /** Only for Open vSwitch. See {@link ConnectionFlushCodec}. */
+  public CompletableFuture<Void> flushMatching(int zone, ConnectionKey pattern) {
+    return confirm((out, xid) -> ConnectionFlushCodec.write(out, xid, zone, pattern));
+  }
+
+  /** Only the built-in switch takes one that has ranges. */
+  public CompletableFuture<Void> flush(ZoneFlushCodec.Flush flush) {
+    return confirm((out, xid) -> ZoneFlushCodec.write(out, xid, flush));
   }
 
   /** Also deletes the entries that use it. */

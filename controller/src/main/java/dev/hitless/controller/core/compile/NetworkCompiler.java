@@ -1,7 +1,6 @@
 package dev.hitless.controller.core.compile;
 
 import dev.hitless.ledger.state.Blocker;
-import dev.hitless.ledger.state.Rollback;
 import dev.hitless.network.apply.CompiledPolicies;
 import dev.hitless.network.apply.CopyMark;
 import dev.hitless.network.apply.EditCommit;
@@ -76,10 +75,12 @@ public final class NetworkCompiler {
 
   public static Compiled compile(Call call, int level, TenantFiles files) {
     return call.getCompile().getEdit().isEmpty()
-        ? refusing("To apply the file all the same, " + OVERWRITE, () -> file(call, level, files))
+        ? refusing(
+            "To apply the file all the same, " + OVERWRITE,
+            () -> Leeway.compile(call, files, () -> file(call, level, files)))
         : refusing(
             "Undo those changes, or apply the file with --overwrite, and then edit it",
-            () -> edit(call, level, files));
+            () -> Leeway.compile(call, files, () -> edit(call, level, files)));
   }
 
   /** Turns whatever goes wrong into a refusal. The advice is for what would be overwritten. */
@@ -91,7 +92,8 @@ public final class NetworkCompiler {
     } catch (NetworkException | InvalidPolicyException mistake) {
       throw new Refused(Refusal.Reason.INVALID, String.valueOf(mistake.getMessage()));
     } catch (OverwriteException undoes) {
-      throw new Refused(Refusal.Reason.CONFLICT, undoes.getMessage() + ". " + advice);
+      throw new Refused(
+          Refusal.Reason.CONFLICT, undoes.getMessage() + (advice.isEmpty() ? "" : ". " + advice));
     } catch (RuntimeException bug) {
       // It would otherwise stop each owner in turn, as the client sends the file again.
       throw new Refused(
@@ -201,10 +203,6 @@ public final class NetworkCompiler {
             files.isCompiledAt(level),
             files::state);
     List<String> endpoints = file.text().endpointsChangedBy(edit);
-    if (keepsWindow(call) && files.window().orElse(null) instanceof Rollback window) {
-      RollbackCompiler.requireWayBack(
-          window, commit.file().text().text(), endpoints, call, level, files);
-    }
     Provenance.Builder provenance = files.storing(commit.file(), call.getProvenance().toBuilder());
     provenance
         .getFileBuilder()

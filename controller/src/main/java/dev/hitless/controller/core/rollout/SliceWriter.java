@@ -276,10 +276,12 @@ final class SliceWriter {
     Write.Builder write =
         SliceWrites.describe(tenant.number(), next, held, sliceProgress.key)
             .setCommitted(SliceWrites.nameOf(tenant.stamp()))
+            .addAllTaken(next.stamp().isNone() ? List.of() : tenant.takenAddresses())
             .setRollsBack(ConfirmTimer.isRollingBack(tenant))
             .setOverwritesHistory(mayHoldLostHistory(sliceProgress.id))
             .setBackground(sliceProgress.isSuspect() && !tenant.isUnfinished());
     replica.ledger().portsBeside(tenant, sliceProgress.id).ifPresent(write::setKnownPorts);
+    write.addAllMissedTenures(tenant.missedTenuresOn(sliceProgress.id));
     replica.ledger().addLatePorts(tenant, sliceProgress.id, write);
     tenant.open().ifPresent(wave -> cutLabels(wave, sliceProgress.id).forEach(write::addCutLabels));
     return write.build();

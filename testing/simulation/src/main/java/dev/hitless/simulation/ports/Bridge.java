@@ -88,6 +88,7 @@ final class Bridge {
       }
       case Effect.Apply apply -> {
         apply.newZones().forEach(use -> tables.connections().flush(use.zone()));
+        apply.stale().forEach(stale -> tables.connections().forget(stale.zone(), stale.ranges()));
         tables.apply(apply.bundle());
         yield new Event.Applied();
       }
@@ -133,7 +134,12 @@ final class Bridge {
     return new Event.InterfacesRead(
         all,
         new StoredBindings(
-            new TreeMap<>(bindings), notes.last(), notes.tenants(), notes.newcomers()));
+            new TreeMap<>(bindings),
+            notes.last(),
+            notes.tenants(),
+            notes.newcomers(),
+            notes.tenures(),
+            notes.bars()));
   }
 
   private BridgeInterface describe(int number, String name) {
