@@ -20,6 +20,19 @@ from .waiting import run, until
 # Until the last tests, no sweep may make up for a change that its own call failed to send.
 NEVER_S = 86_400
 QUESTIONS = 50
+# These stand for another call at just the wrong moment. They are made before Neutron starts, whose idle transactions would block that.
+RACES = [
+    "create table bound_meanwhile (port_id char(36)) engine = memory",
+    """create trigger binder after delete on securitygroupportbindings for each row
+    if old.port_id in (select port_id from bound_meanwhile) then
+      update ml2_port_bindings set vif_type = 'ovs' where port_id = old.port_id;
+    end if""",
+    "create table moved_meanwhile (first char(36), second char(36)) engine = memory",
+    """create trigger mover after update on ports for each row
+    if new.status = 'ACTIVE' and new.id in (select first from moved_meanwhile) then
+      update ml2_port_bindings set host = 'leaf-2' where port_id = (select second from moved_meanwhile where first = new.id);
+    end if""",
+]
 
 folder: Path
 fabric: Fabric
@@ -35,6 +48,8 @@ def setUpModule():
     with ThreadPoolExecutor() as threads:
         for started in [threads.submit(fabric.start), threads.submit(neutron.start_database)]:
             started.result()
+    for statement in RACES:
+        neutron.execute(statement)
     neutron.start(fabric, NEVER_S)
 
 
@@ -357,9 +372,7 @@ class Calls(Case):
         port = new_port(network, "leaf-1", [group])["id"]
         # As the other call leaves it for a moment. It then binds the port while this call's change is being stored.
         neutron.execute("update ml2_port_bindings set vif_type = 'unbound' where port_id = %s", port)
-        binding = "update ml2_port_bindings set vif_type = 'ovs' where port_id = old.port_id"
-        neutron.execute(f"create trigger other_call after delete on securitygroupportbindings for each row {binding}")
-        self.addCleanup(neutron.execute, "drop trigger other_call")
+        neutron.execute("insert into bound_meanwhile values (%s)", port)
         change_port(port, security_groups=[])
         self.assertIn("groups: [sg-none]", tenant_of(network)["source"])
 
@@ -368,9 +381,7 @@ class Calls(Case):
         ports = [new_port(network, "leaf-1", []) for _ in range(2)]
         ids = [port["id"] for port in ports]
         # As soon as either is active, the other is moved.
-        moving = "update ml2_port_bindings set host = 'leaf-2' where new.status = 'ACTIVE' and port_id in (%s, %s) and port_id != new.id"
-        neutron.execute(f"create trigger mover after update on ports for each row {moving} and new.network_id = %s", *ids, network)
-        self.addCleanup(neutron.execute, "drop trigger mover")
+        neutron.execute("insert into moved_meanwhile values (%s, %s), (%s, %s)", *ids, *reversed(ids))
         with neutron.without_token():
             for port in ports:
                 self.plugged(port)
