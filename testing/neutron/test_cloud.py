@@ -6,6 +6,7 @@ import random
 import shutil
 import tempfile
 import unittest
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -19,6 +20,19 @@ from .waiting import run, until
 # Until the last tests, no sweep may make up for a change that its own call failed to send.
 NEVER_S = 86_400
 QUESTIONS = 50
+# These stand for another call at just the wrong moment. They are made before Neutron starts, whose idle transactions would block that.
+RACES = [
+    "create table bound_meanwhile (port_id char(36)) engine = memory",
+    """create trigger binder after delete on securitygroupportbindings for each row
+    if old.port_id in (select port_id from bound_meanwhile) then
+      update ml2_port_bindings set vif_type = 'ovs' where port_id = old.port_id;
+    end if""",
+    "create table moved_meanwhile (first char(36), second char(36)) engine = memory",
+    """create trigger mover after update on ports for each row
+    if new.status = 'ACTIVE' and new.id in (select first from moved_meanwhile) then
+      update ml2_port_bindings set host = 'leaf-2' where port_id = (select second from moved_meanwhile where first = new.id);
+    end if""",
+]
 
 folder: Path
 fabric: Fabric
@@ -34,6 +48,8 @@ def setUpModule():
     with ThreadPoolExecutor() as threads:
         for started in [threads.submit(fabric.start), threads.submit(neutron.start_database)]:
             started.result()
+    for statement in RACES:
+        neutron.execute(statement)
     neutron.start(fabric, NEVER_S)
 
 
@@ -77,8 +93,16 @@ def change_port(port_id, **keys):
     return neutron.ask("PUT", f"ports/{port_id}", {"port": keys})
 
 
-def await_status(port_id, status):
-    until(f"port {port_id} was {status}", lambda: neutron.ask("GET", f"ports/{port_id}")["status"] == status)
+def status_of(resource_id, kind="port"):
+    return neutron.ask("GET", f"{kind}s/{resource_id}")["status"]
+
+
+def await_status(resource_id, status, kind="port"):
+    until(f"{kind} {resource_id} was {status}", lambda: status_of(resource_id, kind) == status)
+
+
+def fixed(*addresses):
+    return [{"ip_address": each} for each in addresses]
 
 
 def tenant_of(network, query=""):
@@ -92,6 +116,13 @@ def places_in(network, query=""):
 def has_tenant(network):
     tenant = tenant_of(network)
     return bool(tenant) and not tenant.get("deleted")
+
+
+def make_tenant(tenant, switch, interface):
+    machine = f"{{switch: {switch}, interface: '{interface}', mac: '52:54:00:00:00:05', address: 10.0.1.5}}"
+    file = folder / "tenant.yaml"
+    file.write_text(f"tenant: {tenant}\nendpoints:\n  machine: {machine}\n")
+    fabric.commit("apply", "-f", file)
 
 
 def block_in(network):
@@ -317,6 +348,47 @@ class Calls(Case):
         self.assertIn(3000, [rule["priority"] for rule in tenant_of(network)["rules"]])
         change_port(db.id, **{"binding:profile": {}})
 
+    def test_a_migration_is_called_off_if_its_second_place_is_refused(self):
+        network = new_network()
+        port = new_port(network, "leaf-1", [])["id"]
+        # The machine's interface belongs to another tenant there.
+        make_tenant("squatter", "leaf-2", port)
+        answer = neutron.call("POST", f"ports/{port}/bindings", {"binding": {"host": "leaf-2"}})
+        self.assertEqual(answer.status_code, 409, answer.text)
+        self.assertEqual([each["host"] for each in neutron.ask("GET", f"ports/{port}/bindings")], ["leaf-1"])
+        self.assertEqual(places_in(network), {("leaf-1", port)})
+
+    def test_a_rule_is_deleted_also_where_the_last_port_of_its_group_has_left_and_is_still_served(self):
+        network, group, other = new_network(), new_group(), new_group()
+        rule = allow_in(group, 22)
+        web, db = self.booted(new_port(network, "leaf-1", [other]), new_port(network, "leaf-2", [group]))
+        with neutron.without_token():
+            change_port(db.id, security_groups=[other])
+        neutron.ask("DELETE", f"security-group-rules/{rule}")
+        self.assertExact([web, db], [])
+
+    def test_a_change_is_sent_though_another_call_binds_the_port_first(self):
+        network, group = new_network(), new_group()
+        port = new_port(network, "leaf-1", [group])["id"]
+        # As the other call leaves it for a moment. It then binds the port while this call's change is being stored.
+        neutron.execute("update ml2_port_bindings set vif_type = 'unbound' where port_id = %s", port)
+        neutron.execute("insert into bound_meanwhile values (%s)", port)
+        change_port(port, security_groups=[])
+        self.assertIn("groups: [sg-none]", tenant_of(network)["source"])
+
+    def test_a_port_that_gets_another_host_while_it_waits_for_its_status_stays_down(self):
+        network = new_network()
+        ports = [new_port(network, "leaf-1", []) for _ in range(2)]
+        ids = [port["id"] for port in ports]
+        # As soon as either is active, the other is moved.
+        neutron.execute("insert into moved_meanwhile values (%s, %s), (%s, %s)", *ids, *reversed(ids))
+        with neutron.without_token():
+            for port in ports:
+                self.plugged(port)
+            until("both were up", lambda: len(tenant_of(network, "?withNetwork=true").get("upInterfaces", [])) == 2)
+        until("both were dealt with", lambda: "leaf-2" in dict(places_in(network)) or {*map(status_of, ids)} == {"ACTIVE"})
+        self.assertCountEqual(map(status_of, ids), ["ACTIVE", "DOWN"])
+
     def test_an_operators_commit_is_not_confirmed_by_the_driver(self):
         network, group = new_network(), new_group()
         ports = [new_port(network, "leaf-1", [group])]
@@ -394,3 +466,38 @@ class Faults(Case):
         until("the rule was gone", lambda: "name: open" not in tenant_of(network)["source"])
         late.stop()
         await_status(late.id, "DOWN")
+
+
+class UnderAWebServer(Case):
+    """Only `neutron-rpc-server` can do the background work here."""
+
+    @classmethod
+    def setUpClass(cls):
+        neutron.kill()
+        neutron.start(fabric, sweep_interval_s=1, is_split=True)
+
+    def test_a_rule_whose_deletion_was_not_sent_shows_until_a_sweep_has_sent_it(self):
+        network, group = new_network(), new_group()
+        rule = allow_in(group, 22)
+        web, db = self.booted(new_port(network, "leaf-1", []), new_port(network, "leaf-2", [group]))
+        with neutron.without_token():
+            neutron.ask("DELETE", f"security-group-rules/{rule}")
+            self.assertEqual([status_of(network, "network"), status_of(web.id), status_of(db.id)], ["ERROR", "ACTIVE", "ERROR"])
+        await_status(db.id, "ACTIVE")
+        await_status(network, "ACTIVE", "network")
+        self.assertNotIn("ports:", tenant_of(network)["source"])
+
+    def test_a_sweep_deletes_only_the_tenants_of_networks_that_this_cloud_has_deleted(self):
+        foreign, forgotten, deleted = str(uuid.uuid4()), neutron.create("network")["id"], new_network()
+        port = new_port(deleted, "leaf-1", [])["id"]
+        # One is another cloud's, and the other is missing as it is after a restore of an old database.
+        neutron.execute("delete from networks where id = %s", forgotten)
+        for network in foreign, forgotten:
+            make_tenant(f"neutron-{network}", "leaf-1", network)
+        with neutron.without_token():
+            neutron.ask("DELETE", f"ports/{port}")
+            neutron.ask("DELETE", f"networks/{deleted}")
+        until("the deleted network's tenant was gone", lambda: not has_tenant(deleted))
+        for network in foreign, forgotten:
+            until("the operator was told", lambda network=network: f"neutron-{network} is left as it is" in neutron.log.read_text() or not has_tenant(network))
+            self.assertTrue(has_tenant(network))
