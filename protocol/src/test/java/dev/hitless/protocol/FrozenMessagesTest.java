@@ -23,7 +23,8 @@ class FrozenMessagesTest {
           entry(9, 1194982551L),
           entry(10, 2530929626L),
           entry(11, 2851501784L),
-          entry(12, 940307342L));
+          entry(12, 940307342L),
+          entry(13, 3922146833L));
 
   @Test
   void aChangeOfFeaturesOrOfWhatNodesStoreAndExchangeTakesANewLevel() {
@@ -40,8 +41,6 @@ class FrozenMessagesTest {
         .sorted()
         .forEach(line -> checksum.update(line.getBytes(UTF_8)));
 
-    if (CHECKSUMS.containsKey(FormatLevel.SUPPORTED)) {
-      assertThat(checksum.getValue()).isEqualTo(CHECKSUMS.get(FormatLevel.SUPPORTED));
-    }
+    assertThat(checksum.getValue()).isEqualTo(CHECKSUMS.get(FormatLevel.SUPPORTED));
   }
 }
