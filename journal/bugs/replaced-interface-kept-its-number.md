@@ -26,7 +26,7 @@ That also closes 3-T21 for named interfaces.
 **The tests.** `BoundPortsTest.theTablesThemselvesShutOutWhateverTakesANamedInterfacesNumber`, and the three after it.
 
 **The cost.** It needs format level 13. A named interface takes one more entry of table 0, one more lookup when a flow misses the cache, and one more reading of the fixtures when it is plugged in.
-A machine whose interface is made anew while no agent runs is now cut off until one does, even if its id and number are the same. A machine that speaks LACP gets answers, and loses packets until the agent has seen that. The kernel datapath was not tried.
+A machine whose interface is made anew while no agent runs is now cut off until one does, even if its id and number are the same. A machine that speaks LACP gets answers, and loses packets until the agent has seen that. The kernel audit, which has named interfaces, lost no packet with seals. A replacement was tried only in user space.
 
 **What is left.** A numbered port has no entries of its own while its interface has its number, so it has no seal. `BoundPortsTest.anInterfaceThatIsReplacedUnderItsNameInOneTransactionIsShutOutByTheAgent` shows that as a known bug, and that a running agent closes the port.
 The next step is to give such a port the entries of a moved one. That changes the tables of every numbered machine, so it needs a run of the load audit.
