@@ -38,9 +38,12 @@ class FrozenFlowsTest {
   private final CRC32 checksum = new CRC32();
 
   @ParameterizedTest
-  @CsvSource({"12, ADVERTISING, 2274435864", "12, SOLICITING, 2021729356",
+  @CsvSource({
+    "12, ADVERTISING, 2274435864",
+    "12, SOLICITING, 2021729356",
     "13, ADVERTISING, 2094947399",
-    "13, SOLICITING, 807779813"})
+    "13, SOLICITING, 807779813"
+  })
   void aReleasedLevelKeepsItsFlowEntries(int level, Ipv6Fixtures ipv6, long expected)
       throws IOException {
     agent.tell(new Event.CarriesIpv6(ipv6));
