@@ -86,25 +86,22 @@ If no attachment admitted it, the tracker's verdict is cleared, and the rules se
 
 Four tests of `IcmpErrorsTest` failed without it: for either side, in IPv6, and in fragments.
 
-## Gateways
-
-**A gateway's attachment admits the machines within its prefix too,** since only the rules leave those out. So a host behind `0.0.0.0/0` still forged an error about a connection between two of the tenant's machines, under a rule that names the gateway. A model that had not written the fix found that with Linux hosts.
-And a side of over 256 prefixes kept the rule of level 10, since its entries would multiply with the rule's ports.
-
-| option | outcome |
-|---|---|
-| Let the visit go on through the first stage of the rules | The stage's register holds the visit's mark, and a rule's verdict can't be brought back |
-| Keep the gateway's port in the connection's mark | A delivery doesn't know which end it serves, and connections from before the raise have no such mark |
-| One rule that drops for each machine | It shares no prefixes, so 3,000 machines take 6,000 entries |
-| **Twins of the port's lookup of sources, which match `connectionEnd`** | Chosen. The others were only worked out on paper |
-
-`ForgedErrors` gives each entry that stops a gateway from sending as an inner endpoint two twins, one for each side of a connection. Where a side has over 256 prefixes, every entry of that lookup gets a twin for that side, so an error has the groups of its connection's end, and the rule goes by its groups.
-The twins follow from the lookup alone. So an edit, and a removal that spares entries, keep them right, and the alarm about outdated policies needs no compiling to miss them. They use no new field, and so need no level.
-
-**The tests** are `aGatewayCannotForgeAnErrorAboutAMachineWithinItsPrefix`, `norAboutAClientWithinIt` and `aRuleForHundredsOfOtherPrefixesLetsNoErrorPass` in `IcmpErrorsTest`, and `ConnectionEndsTest`.
-
-**The cost** is two more entries on a gateway's switch for each prefix of endpoints within the gateway, if that switch has a tracked rule. A file that nearly filled that switch can be refused.
-
 ## What is left
 
-The built-in switch has no visit, so there a machine can still forge an error about another's connection. A gateway can't forge one about an endpoint within its prefix there either.
+A side of over 256 prefixes keeps the rule of level 10, since its entries would multiply with the rule's ports, and a file that fits today could be refused. To go by the error's source there would lose the errors of honest routers, which hosts need to find a path's MTU.
+`aRuleForHundredsOfOtherPrefixesLetsNoErrorPass` is expected to fail.
+
+**A gateway's attachment admits the machines within its prefix too,** since only the rules leave those out. So a host behind `0.0.0.0/0` still forges an error about a connection between two of the tenant's machines, under a rule that names the gateway.
+A model that had not written the fix found that with Linux hosts, and `aGatewayCannotForgeAnErrorAboutAMachineWithinItsPrefix` is expected to fail. Its other 13 cases held, for `address`, for `addresses` and across a peering: honest errors of hosts and of far routers arrived, and neighbours forged none.
+Only the two edges of a connection know it, so the gateway must be on one of those. A cure would drop, at the gateway's port, the errors whose `connectionEnd` is such a machine's. That is two more entries for each machine on the gateway's switch, so a file that fits today could be refused. It is also a new form of the compiled file, which drains, edits and the alarm must know. It is only reasoned.
+
+## A cure that was built, and taken back
+
+`7ec63f97c` gave the gateway's lookup of sources twins that match `connectionEnd`, and the two marked tests passed with it. A second reader found that it needs a format level, which it lacked:
+
+- An agent of 0.9.0 writes another flow for fragments beside those rules, so each release takes the other's slice for damaged.
+- A drain by a controller of 0.9.0 takes the twins for rules of level 10, and compiles the weaker form.
+- An edit before the raise gives only its own machine twins, after which the search for outdated policies passes the tenant over.
+
+The level must reach the compiler through edits and rollbacks too, and the older form of a side with over 256 prefixes must stay recognisable. That commit is the place to start from.
+The built-in switch has no visit, so there a machine can forge an error about another's connection as well.

@@ -6,11 +6,9 @@ import dev.hitless.network.apply.CompiledPolicies;
 import dev.hitless.network.apply.Drains;
 import dev.hitless.network.apply.TenantState;
 import dev.hitless.network.compile.Compiler;
-import dev.hitless.network.compile.ForgedErrors;
 import dev.hitless.network.compile.PathLimits;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.NetworkReader;
-import dev.hitless.policy.Change;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Prefix;
@@ -55,7 +53,7 @@ class ConnectionEndsTest {
 
   @Test
   void aRuleForOnePrefixTakesNoMoreEntriesThanAtLevel10() {
-    assertThat(ofRelease9(ONE_SERVER).sliceOn(GATEWAYS).size())
+    assertThat(Clos.compile(ONE_SERVER, Clos.WHOLE).sliceOn(GATEWAYS).size())
         .isEqualTo(atLevel10(ONE_SERVER).sliceOn(GATEWAYS).size());
   }
 
@@ -90,33 +88,6 @@ class ConnectionEndsTest {
     }
   }
 
-  @Test
-  void eachPrefixWithinAGatewayTakesTwoEntriesWithoutWhichItsPolicyIsOutdated() {
-    Policy latest = Clos.compile(ONE_SERVER, Clos.WHOLE);
-    Policy earlier = ofRelease9(ONE_SERVER);
-
-    assertThat(latest.ruleCount() - earlier.ruleCount()).as("for IPv4").isEqualTo(2);
-    assertThat(List.of(latest, earlier))
-        .map(
-            it ->
-                CompiledPolicies.letGatewaysForgeErrors(new TenantState(it, ONE_SERVER, it, false)))
-        .containsExactly(false, true);
-    assertThat(
-            CompiledPolicies.comeFrom(ONE_SERVER, earlier, TenantState.NEW, Clos.WHOLE, Set.of()))
-        .isTrue();
-  }
-
-  private static Policy ofRelease9(String file) {
-    Policy latest = Clos.compile(file, Clos.WHOLE);
-    var change = new Change.Builder();
-    latest
-        .sliceOn(GATEWAYS)
-        .rulesAboutConnections()
-        .filter(ForgedErrors::includes)
-        .forEach(rule -> change.delete(GATEWAYS, rule));
-    return latest.after(change.build(false), new Version(2));
-  }
-
   private static boolean areOutdated(String file, Policy policy) {
     return CompiledPolicies.passErrorsOfOtherAddresses(
         new TenantState(policy, file, policy, false), Clos.WHOLE);
@@ -131,7 +102,6 @@ class ConnectionEndsTest {
     return policy
         .sliceOn(GATEWAYS)
         .rulesAboutConnections()
-        .filter(rule -> !ForgedErrors.includes(rule))
         .flatMap(rule -> rule.match().wide().stream())
         .filter(each -> each.field() == MatchField.CONNECTION_END)
         .map(each -> each.prefix())

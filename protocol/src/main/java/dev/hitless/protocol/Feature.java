@@ -148,9 +148,6 @@ public enum Feature {
   /** An ICMP error is related only if its attachment may send as its connection's end. */
   OWN_ERRORS(FormatLevel.NINTH_RELEASE),
 
-  /** A policy counts as outdated if its gateways can forge errors about the endpoints within. */
-  ALARM_OF_FORGED_ERRORS(FormatLevel.TENTH_RELEASE),
-
   /** Every edge forgets the connections of an address that has got a new holder. */
   TAKEN_ADDRESSES(FormatLevel.TENTH_RELEASE),
 

@@ -1,7 +1,6 @@
 package dev.hitless.network.apply;
 
 import dev.hitless.network.compile.Compiler;
-import dev.hitless.network.compile.ForgedErrors;
 import dev.hitless.network.compile.PathLimits;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.NetworkException;
@@ -43,22 +42,7 @@ public final class CompiledPolicies {
     if (passesErrorsBySides(policy)) {
       return network.belowLevel10();
     }
-    return !namesConnectionEnds(policy) && hasErrorRulesOfLevel10(policy, network, fabric)
-        ? network.belowLevel11()
-        : network;
-  }
-
-  private static boolean namesConnectionEnds(Policy policy) {
-    return policy.switches().stream()
-        .flatMap(id -> policy.sliceOn(id).rulesAboutConnections())
-        .anyMatch(rule -> rule.match().names(MatchField.CONNECTION_END));
-  }
-
-  /** Whether an earlier release's rules let a gateway forge errors about the endpoints within. */
-  public static boolean letGatewaysForgeErrors(TenantState tenant) {
-    Policy compiled = tenant.compiled();
-    return !tenant.file().isEmpty()
-        && compiled.edges().stream().map(compiled::sliceOn).anyMatch(ForgedErrors::areMissingFrom);
+    return hasErrorRulesOfLevel10(policy, network, fabric) ? network.belowLevel11() : network;
   }
 
   /** Only those of prefixes differ from the latest, and they depend on no path. */
@@ -79,7 +63,7 @@ public final class CompiledPolicies {
   private static Set<Match> errorsIn(Slice slice) {
     return slice
         .rulesAboutConnections()
-        .filter(rule -> !Compiler.isBlock(rule) && !ForgedErrors.includes(rule))
+        .filter(rule -> !Compiler.isBlock(rule))
         .map(Rule::match)
         .filter(match -> match.valueOf(MatchField.RELATED) == 1)
         .collect(Collectors.toSet());
@@ -111,8 +95,12 @@ public final class CompiledPolicies {
   /** So do all tracked files that were compiled below format level 10. */
   private static boolean passesErrorsBySides(Policy policy) {
     return policy.switches().stream()
-        .flatMap(id -> errorsIn(policy.sliceOn(id)).stream())
-        .anyMatch(match -> match.valueOf(MatchField.REPLY) == Match.ANY);
+        .flatMap(id -> policy.sliceOn(id).rulesAboutConnections())
+        .map(Rule::match)
+        .anyMatch(
+            match ->
+                match.valueOf(MatchField.RELATED) == 1
+                    && match.valueOf(MatchField.REPLY) == Match.ANY);
   }
 
   /**
@@ -177,9 +165,7 @@ public final class CompiledPolicies {
   /** Programs bring rules that another release has compiled, and each tells openers differently. */
   private static Slice verdictsOf(Slice slice) {
     var entries = new ArrayList<Entry>(slice.attachments());
-    slice.rules().stream()
-        .filter(rule -> !ForgedErrors.includes(rule))
-        .forEach(rule -> Compiler.withoutTurning(rule).ifPresent(entries::add));
+    slice.rules().forEach(rule -> Compiler.withoutTurning(rule).ifPresent(entries::add));
     return Slice.of(entries);
   }
 

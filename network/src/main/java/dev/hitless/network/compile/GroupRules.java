@@ -23,7 +23,6 @@ import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -53,12 +52,6 @@ final class GroupRules {
 
   /** With only the steps that its senders can meet, and none empty. */
   private final List<Part> parts = new ArrayList<>();
-
-  /** Those of its rules from which the {@link ForgedErrors} follow. */
-  private final List<Rule> sourcesAndErrors = new ArrayList<>();
-
-  /** The values of REPLY for which some side has too many prefixes for its errors' rules. */
-  private final Set<Integer> groupedByEnds = new HashSet<>();
 
   private GroupRules(StagePlan plan, List<Endpoint> senders, Entries policy, Effort effort) {
     this.regions = plan.regions();
@@ -174,9 +167,6 @@ final class GroupRules {
         .forEach(port -> put(Priorities.DENY_THE_REST, Forwarding.from(port), Action.DROP));
     for (int index = 0; index < parts.size(); index++) {
       addPart(index);
-    }
-    if (isLevel11 && ends.mayHaveRouters()) {
-      ForgedErrors.against(List.copyOf(sourcesAndErrors), groupedByEnds).forEach(this::put);
     }
     turning.add();
     sendOn(forwarding, onBothSides);
@@ -388,21 +378,15 @@ final class GroupRules {
                       : receivers.and(List.of(Condition.of(MatchField.CONNECTION_END, end))))
           .toList();
     }
-    if (tellsErrorsByEnds(clause)) {
-      groupedByEnds.add(part.kind() == Kind.TRACKED_REPLIES ? 1 : 0);
-      return List.of(sidesOf(part, clause));
-    }
-    boolean hasAnySource = clause.allow() && !isLevel11;
+    boolean hasAnySource = clause.allow() && (!isLevel11 || ends.mayHaveRouters());
     return List.of(hasAnySource ? reporters(part, clause) : sidesOf(part, clause));
   }
 
-  /** Empty if the rules for the clause's errors name no addresses of connections. */
+  /** Empty if the clause's errors are not told by their connections' addresses. */
   private Optional<List<Prefix>> endsOf(Clause clause) {
-    return tellsErrorsByEnds(clause) ? ends.of(clause.from()) : Optional.empty();
-  }
-
-  private boolean tellsErrorsByEnds(Clause clause) {
-    return isLevel11 && ends.mayHaveRouters() && clause.from().namesPrefixes();
+    return isLevel11 && ends.mayHaveRouters() && clause.from().namesPrefixes()
+        ? ends.of(clause.from())
+        : Optional.empty();
   }
 
   /** Behind a gateway, the router that reports an error need not be among the named addresses. */
@@ -487,9 +471,6 @@ final class GroupRules {
   }
 
   private void put(Rule rule) {
-    if (rule.match().inPort() != ANY || rule.match().valueOf(MatchField.RELATED) == 1) {
-      sourcesAndErrors.add(rule);
-    }
     policy.put(senders.getFirst().switchId(), rule);
   }
 }

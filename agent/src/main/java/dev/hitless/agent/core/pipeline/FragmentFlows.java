@@ -10,8 +10,6 @@ import dev.hitless.openflow.flow.FlowAction.SetField;
 import dev.hitless.openflow.flow.FlowAction.Track;
 import dev.hitless.openflow.flow.FlowMatch;
 import dev.hitless.policy.Action;
-import dev.hitless.policy.Match;
-import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.TenantNumber;
@@ -67,12 +65,7 @@ public final class FragmentFlows {
    * later stage.
    */
   static boolean mayPassUntracked(Slice slice) {
-    List<Action> actions =
-        slice
-            .rulesAboutConnections()
-            .filter(rule -> !looksErrorsUp(rule))
-            .map(Rule::action)
-            .toList();
+    List<Action> actions = slice.rulesAboutConnections().map(Rule::action).toList();
     if (actions.isEmpty()) {
       return true; // Only another of its tenant's versions tracks.
     }
@@ -80,11 +73,6 @@ public final class FragmentFlows {
         && actions.stream()
             .map(Action.NextStage.class::cast)
             .anyMatch(next -> next.reopens() && next.stage() == Action.NextStage.HIGHEST);
-  }
-
-  /** So does a gateway's port. No fragment is a related error. */
-  private static boolean looksErrorsUp(Rule rule) {
-    return rule.match().inPort() != Match.ANY && rule.match().valueOf(MatchField.RELATED) == 1;
   }
 
   /** A tenant's own, in {@link EntryForm#PASSING_FRAGMENTS}. */

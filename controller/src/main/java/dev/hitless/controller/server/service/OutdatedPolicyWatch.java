@@ -193,8 +193,6 @@ public final class OutdatedPolicyWatch implements Runnable {
       var state =
           new TenantFiles(now.tenant(), now.archive(), now.fabric(), new ParsedFiles()).state();
       return CompiledPolicies.areOutdated(state, now.fabric())
-          || (Feature.ALARM_OF_FORGED_ERRORS.isOnAt(now.level())
-              && CompiledPolicies.letGatewaysForgeErrors(state))
           || (Feature.EXACT_CONNECTIONS.isOnAt(now.level())
               && CompiledPolicies.passErrorsOfOtherAddresses(state, now.fabric()));
     } catch (RuntimeException e) {
