@@ -24,7 +24,7 @@ class FrozenMessagesTest {
           entry(10, 2530929626L),
           entry(11, 2851501784L),
           entry(12, 940307342L),
-          entry(13, 3922146833L));
+          entry(13, 2303258886L));
 
   @Test
   void aChangeOfFeaturesOrOfWhatNodesStoreAndExchangeTakesANewLevel() {

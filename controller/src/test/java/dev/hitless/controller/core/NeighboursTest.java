@@ -184,6 +184,22 @@ class NeighboursTest {
   }
 
   @Test
+  void anAutomaticRollbackAgreesForNoPeer() {
+    int agreeing = peerAndDelete(token("ana", "shop"));
+    commit(file("bank", "port: 1"));
+    var bob = token("bob", "shop");
+    commit(bob.apply(file("shop", "port: 3")));
+    commit(bob.apply(rollback("shop", 0)));
+    commit(bob.apply(file("shop", "port: 3", "peer: bank")));
+
+    int unconfirmed = commit(bob.apply(file("shop", "port: 3")).setConfirmWithinMs(1_000));
+    bench.runUntil(
+        () -> bench.ledger().tenantOrUnborn(new TenantId("shop")).version().value() > unconfirmed);
+
+    assertThat(refusal(rollback("bank", agreeing))).contains("has passed to another holder");
+  }
+
+  @Test
   void whoeverDeletedATenantGetsItsPeersBackAndSoDoesAnAdmin() {
     var ana = token("ana", "shop");
     int agreeing = peerAndDelete(ana);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.store.MemoryStore;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Mark;
@@ -20,6 +21,8 @@ import dev.hitless.wire.peer.Stage;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The controllers start on disks from before the format level was raised. */
 class ReleasedLevelTest extends ThreeSwitches {
@@ -98,6 +101,31 @@ class ReleasedLevelTest extends ThreeSwitches {
     bench.await(bench.administer(AdminRecord.newBuilder().setResume(Resume.getDefaultInstance())));
     bench.run(5_000);
     assertThat(cause()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUnprovenStartGivesUpNoSwitchAndEndsOnceTheLastIsHeardOrEvicted(boolean evicts) {
+    for (SwitchId id : List.of(WEST, EAST)) {
+      bench.agent(id).slices.clear();
+      bench.agent(id).mark = Mark.getDefaultInstance();
+    }
+    bench.startFrom(bench.copyLedger());
+    bench.recordUnprovenStart();
+    List.of(WEST, EAST).forEach(bench::connect);
+    bench.run(30_000);
+    assertThat(cause()).contains(Hold.Cause.UNPROVEN_START);
+
+    if (evicts) {
+      bench.await(bench.administer(AdminRecord.newBuilder().setEvict(CORE.value())));
+    } else {
+      bench.connect(CORE);
+    }
+
+    bench.runUntil(() -> cause().isEmpty());
+    assertThat(bench.ledger().distrusts(CORE)).isEqualTo(evicts);
+    Answer next = commit(new Change.Builder().put(WEST, rule(2)), Stage.COMMITTED);
+    assertThat(next.getCommitted().getVersion()).isEqualTo(2);
   }
 
   private Optional<Hold.Cause> cause() {

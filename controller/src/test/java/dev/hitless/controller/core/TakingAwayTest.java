@@ -242,6 +242,8 @@ class TakingAwayTest {
     commit(setting("db-next", moving.formatted(3)));
     commit(setting("db", moving.formatted(3)));
     assertRefused(setting("db-2", machine(250, "web")), Refusal.Reason.QUOTA);
+    assertRefused(
+        setting("db", "{switch: leaf, peer: bank, address: 10.0.1.1}"), Refusal.Reason.QUOTA);
   }
 
   @Test

@@ -24,6 +24,12 @@ record AddressTakings(List<TakenAddresses> all) {
   /** They are stored with every record of the tenant. */
   static final int MAX_KEPT_FOR_ABSENT_EDGES = 1_024;
 
+  /** A gateway around scattered machines takes many prefixes for each of them. */
+  private static final int MAX_OF_ONE_WAVE = 65_536;
+
+  private static final List<Prefix> EVERYTHING =
+      Stream.of(IpVersion.values()).map(IpVersion::any).toList();
+
   /** With those of a wave that the tenant is about to commit. */
   AddressTakings after(Wave wave, Tenant tenant) {
     Policy before = tenant.committed();
@@ -33,11 +39,16 @@ record AddressTakings(List<TakenAddresses> all) {
     var holders = new AddressHolders(before);
     wave.steps()
         .forEach(step -> holders.follow(PackedChanges.unpack(step.getDifference()).edits()));
-    if (holders.taken().isEmpty()) {
+    List<Prefix> taken = holders.taken();
+    if (taken.isEmpty()) {
       return this;
     }
     var next = new ArrayList<>(bounded(tenant.flipped()));
-    next.add(taking(wave.result().version().value(), holders.taken(), holders.anyWasGivenUp()));
+    next.add(
+        taking(
+            wave.result().version().value(),
+            taken.size() > MAX_OF_ONE_WAVE ? EVERYTHING : taken,
+            holders.anyWasGivenUp()));
     return new AddressTakings(List.copyOf(next));
   }
 
@@ -70,9 +81,8 @@ record AddressTakings(List<TakenAddresses> all) {
         <= MAX_KEPT_FOR_ABSENT_EDGES) {
       return all;
     }
-    List<Prefix> everything = Stream.of(IpVersion.values()).map(IpVersion::any).toList();
     return Stream.concat(
-            Stream.of(taking(missed.getLast().getVersion(), everything, true)),
+            Stream.of(taking(missed.getLast().getVersion(), EVERYTHING, true)),
             all.stream().skip(missed.size()))
         .toList();
   }

@@ -40,7 +40,9 @@ public final class PeerConsents {
 
   /** Whether that token, and no other, has deleted the tenant. It had the name before, then. */
   public boolean wasDeletedBy(TenantId tenant, String tokenKey) {
-    return of(tenant).filter(since -> since.getDeletedBy().equals(tokenKey)).isPresent();
+    // An automatic rollback has no key, and nor has a deletion by an unknown or a later holder.
+    return !tokenKey.isEmpty()
+        && of(tenant).filter(since -> since.getDeletedBy().equals(tokenKey)).isPresent();
   }
 
   /** Whether its tenant has that half, or will have it by its open wave or its rollback. */

@@ -21,7 +21,9 @@ import dev.hitless.wire.ledger.Begin;
 import dev.hitless.wire.ledger.Commit;
 import dev.hitless.wire.ledger.Progress;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AddressTakingsTest extends OneSwitchLedger {
@@ -79,6 +81,25 @@ class AddressTakingsTest extends OneSwitchLedger {
     wave(putting(at(3, 3, "10.0.0.0/29")));
 
     assertThat(taken()).containsExactly("10.0.0.0/31", "10.0.0.3", "10.0.0.4/30");
+  }
+
+  @Test
+  void aGatewayAroundTooManyScatteredMachinesTakesEverything() {
+    begin(TRACKING);
+    var random = new Random(1);
+    for (int port = 2; port <= 5; port++) {
+      String[] scattered =
+          Stream.generate(
+                  () ->
+                      "2001:db8:%x:%x::1".formatted(random.nextInt(65_536), random.nextInt(65_536)))
+              .limit(250)
+              .toArray(String[]::new);
+      wave(putting(at(port, port, scattered)));
+    }
+
+    wave(putting(at(6, 6, "::/0")));
+
+    assertThat(takings().getLast().getPrefixesCount()).isEqualTo(2);
   }
 
   @Test

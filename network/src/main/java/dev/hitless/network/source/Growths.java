@@ -63,7 +63,9 @@ public final class Growths {
       return Growth.DENIALS;
     }
     boolean isKnown = had.containsKey(name) || had.containsKey(Network.firstPlaceOf(name));
-    return section == Section.ENDPOINTS && isKnown ? Growth.MOVES : Growth.ANY;
+    // The ledger would take a peering that is charged to no token for an administrator's.
+    boolean isMachine = section == Section.ENDPOINTS && value.find("peer").isEmpty();
+    return isMachine && isKnown ? Growth.MOVES : Growth.ANY;
   }
 
   /** Whether it is the other value, with fewer items in its lists or without its groups. */

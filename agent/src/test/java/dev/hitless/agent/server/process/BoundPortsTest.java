@@ -801,6 +801,7 @@ class BoundPortsTest {
     rollBackAutomatically(rollingBack().addUsed(2));
 
     assertThat(exits("till", 2)).containsExactly("vault");
+    assertThat(vsctl("get Open_vSwitch . external_ids")).contains("vault/", "tenants");
   }
 
   @ParameterizedTest
