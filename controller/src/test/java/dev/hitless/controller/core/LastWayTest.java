@@ -12,6 +12,7 @@ import dev.hitless.policy.Prefix;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.wire.agent.Cabling;
+import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Isolation;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Stage;
@@ -57,6 +58,24 @@ class LastWayTest extends IsolatingEast {
         () -> bench.ledger().isolations().stageOf(SPINE) == Isolation.Stage.AWAITING_REBOOT);
 
     assertThat(bench.agent(WEST).routes.portsOf(east)).containsExactly(TO_CORE);
+  }
+
+  @Test
+  void aFlapOfBfdOnTheOtherWayDoesNotGetAnIsolationRefused() {
+    say(WEST, Cabling.newBuilder().addBfdDown(TO_CORE));
+    var record = AdminRecord.newBuilder();
+    record
+        .getIsolateBuilder()
+        .addStepsBuilder()
+        .setSwitch(SPINE.value())
+        .setStage(Isolation.Stage.LEAVING);
+    var call = bench.administer(record);
+    bench.run(1_000);
+    assertThat(bench.ledger().isolations().all()).isEmpty();
+
+    say(WEST, Cabling.newBuilder());
+
+    assertThat(bench.await(call).hasDone()).isTrue();
   }
 
   @Test

@@ -55,7 +55,12 @@ public final class AdminProposer {
   private static final int MAX_QUEUED = 100;
   private static final long RESURVEY_MS = 200;
 
-  private record Queued(CallId id, AdminRecord change, long deadlineMs) {
+  /** BFD also gives up on a switch that stalls for a moment, and is back by then. */
+  private static final long BFD_FLAP_MS = 3_000;
+
+  private static final long BETWEEN_WAY_LOOKS_MS = 100;
+
+  private record Queued(CallId id, AdminRecord change, long takenMs, long deadlineMs) {
     /** When it is answered as undecided. */
     long endMs() {
       return deadlineMs + 1;
@@ -77,6 +82,7 @@ public final class AdminProposer {
   private final FabricEditDelay editDelay;
   private LedgerReplica.@Nullable Proposal proposal;
   private long nextSurveyMs;
+  private long nextWayLookMs;
   private boolean startedByForce;
 
   public AdminProposer(
@@ -116,7 +122,8 @@ public final class AdminProposer {
                           + " is reachable and pins no version. Only a switch that is silent or behind can be evicted")
                   .refusal()));
     } else {
-      queue.add(new Queued(id, change, Math.min(deadlineMs, out.nowMs() + TIMEOUT_MS)));
+      queue.add(
+          new Queued(id, change, out.nowMs(), Math.min(deadlineMs, out.nowMs() + TIMEOUT_MS)));
     }
   }
 
@@ -205,9 +212,7 @@ public final class AdminProposer {
         refuseFirst(
             "a restore is under way, which a hold can't stop. Hold the cluster once it has finished: hitless cluster status");
       } else if (first != null && first.change().hasIsolate()) {
-        isolator
-            .objectionTo(first.change().getIsolate())
-            .ifPresentOrElse(this::refuseFirst, () -> propose(first));
+        isolate(first);
       } else if (first != null && first.change().hasRelease()) {
         acceptance()
             .objectionTo(first.change().getRelease())
@@ -260,6 +265,24 @@ public final class AdminProposer {
   private void keepIfStillAwaited(SwitchId id, long revision) {
     if (isAwaited(id) && sessions.reaches(id) && !isolator.holdsOut(id)) {
       heard.putIfAbsent(id, revision);
+    }
+  }
+
+  /** A refusal is final, so it doesn't rest on a link that BFD may have lost only for a moment. */
+  private void isolate(Queued queued) {
+    long nowMs = out.nowMs();
+    if (nowMs < nextWayLookMs) {
+      return;
+    }
+    Optional<String> objection = isolator.objectionTo(queued.change().getIsolate());
+    long patienceMs = Math.min(BFD_FLAP_MS, (queued.deadlineMs() - queued.takenMs()) / 2);
+    if (objection.isEmpty()) {
+      propose(queued);
+    } else if (nowMs < queued.takenMs() + patienceMs
+        && sessions.linkStates().down().containsValue(LinkStatus.State.BFD_DOWN)) {
+      nextWayLookMs = nowMs + BETWEEN_WAY_LOOKS_MS;
+    } else {
+      refuseFirst(objection.get());
     }
   }
 
