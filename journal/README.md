@@ -28,6 +28,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [The grace period stretches when a switch is slow](decisions/stretching-the-grace.md)
 - [The owner of the routes drains them for all waiting versions, and only between their switches](decisions/sweeping-the-underlay.md)
 - [A takeover compares digests, and reads nothing back](decisions/takeover.md)
+- [The way back of an edit in a confirm window](decisions/the-way-back.md)
 - [Two-phase versioned updates](decisions/versioned-updates.md)
 - [A busy tenant's commits share waves](decisions/waves.md)
 - [A write names slices by digest](decisions/writes-by-digest.md)
@@ -50,12 +51,14 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A restart on the same machine shows that its disk is current](decisions/promises-in-memory.md)
 - [A promotion could stop the ledger for good](decisions/promoting-a-member.md)
 - [One switch is quarantined, and several hold the cluster](decisions/quarantine.md)
+- [Any agent can show that the controllers' disks are old](decisions/recent-marks.md)
 - [A restore is one record, and asks which links are open (U9)](decisions/restore-in-one-record.md)
 - [A request id belongs to one change](decisions/reused-request-ids.md)
 - [How records get into the log](decisions/shared-log-entries.md)
 - [A controller whose rounds are slow gives up its shards](decisions/slow-rounds.md)
 - [Trimming within an hour](decisions/soak-and-retention.md)
 - [A spare takes the place of a dead voter](decisions/spare-controller.md)
+- [Three voters and a spare survive what three voters do](decisions/spare-without-weakness.md)
 - [The start gate](decisions/start-gate.md)
 - [A start reads sums, and no policy](decisions/sums-in-the-store.md)
 - [Five controllers on three sites](decisions/three-sites.md)
@@ -120,6 +123,8 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 
 ## Agents and switches
 
+- [One tenant's missing interfaces kept the others' from being reported (AC4)](bugs/missing-interfaces-hid-others.md)
+- [The agent's purge could abort an Open vSwitch that also has kernel bridges (11-N22)](bugs/purge-beside-a-kernel-bridge.md)
 - [The gap in an agent upgrade](decisions/agent-upgrade-gap.md)
 - [Why agents' upgrades refused commits](decisions/agent-upgrade-refusals.md)
 - [ARP and DHCP end at the edge, in the tenant's own entries](decisions/arp-and-dhcp.md)
@@ -128,6 +133,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A link that comes back is avoided until the far agent says that it has routes](decisions/blank-spine-drew-traffic.md)
 - [Commits wait while Open vSwitch restarts under them](decisions/commits-wait-for-a-restart.md)
 - [Replies are tracked, and the tracker is not trusted with fragments](decisions/connection-tracking.md)
+- [An edge forgets an address's connections when it flips to the address's new holder](decisions/connections-of-a-new-holder.md)
 - [An edit of the fabric costs what it changes](decisions/fabric-patches.md)
 - [Open vSwitch's flow cache lags behind a bundle](decisions/flow-cache-lag.md)
 - [Laying slices out as flows, so that the tables are the agent's memory](decisions/flow-layout.md)
@@ -142,6 +148,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Links report their carrier and BFD state on the message that they already have](decisions/link-state.md)
 - [A link is closed until it has answered, and the ledger need not know (K4, K5)](decisions/links-start-closed.md)
 - [The agent mends drift by itself](decisions/mending-by-the-agent.md)
+- [The ledger names the tenures that a switch has missed](decisions/missed-tenures.md)
 - [Waiting for Open vSwitch's flow cache, instead of purging it](decisions/no-purge.md)
 - [Numbers in service are pinned](decisions/numbers-in-service-are-pinned.md)
 - [One plan of tables, tag bits, registers and groups](decisions/pipeline-plan.md)
@@ -160,6 +167,8 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 
 ## For operators
 
+- [The Java client missed a new authority, and never delivered over a slow link (AC7, AC9)](bugs/client-shut-out-and-too-hasty.md)
+- [An older command saved a plan whose rules had lost match fields (Y16)](bugs/older-command-saved-a-laxer-plan.md)
 - [Checking a newcomer's addresses, and letting a name move](decisions/adding-a-member.md)
 - [Tenants are steered over from another controller, once their verdicts agree](decisions/adoption.md)
 - [Backups that leave the host](decisions/backups-off-the-host.md)
@@ -171,18 +180,28 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Following our own documents](decisions/first-install.md)
 - [What an IP fragment means to a rule](decisions/fragments.md)
 - [Guards are fixtures, and surveys carry them](decisions/guards.md)
+- [A release runs at the last release's level and at its own](decisions/lowest-level-12.md)
 - [Many tenants from one command, and deleting one](decisions/many-tenants.md)
 - [A moving machine gets its packets at both places](decisions/moving-machines.md)
 - [Compiling networks so that a small edit is a small change](decisions/network-compiler.md)
 - [The Neutron driver compares, and remembers nothing](decisions/neutron-driver.md)
 - [A call to Neutron stops older commits, and compares a sample](decisions/neutron-fence-and-sample.md)
+- [The Neutron driver records deletions, and shows failures as a status](decisions/neutron-records-and-status.md)
 - [A peering is two attachments that name each other](decisions/peering.md)
 - [When a revocation holds](decisions/revoking-tokens.md)
 - [The manual is short, and the runs are in the journal](decisions/short-manual.md)
+- [Whose an item is, and whether the rules are the file's](decisions/whose-an-item-is.md)
 
 ## Security
 
+- [The Java client held on to the wrong connections (TC1, TC5)](bugs/client-kept-its-connections.md)
+- [Whoever got a deleted tenant's name inherited its peers (11-N17)](bugs/inherited-peers.md)
+- [A stolen controller was obeyed alone, and had the true ones refused (K12, 11-N20)](bugs/lone-thief.md)
+- [Three places showed what was not the reader's (AC5, AC6, WP2)](bugs/shown-to-the-wrong-reader.md)
+- [A token took another tenant's machine (11-N16)](bugs/token-took-anothers-machine.md)
+- [A tenant took a VLAN at another tenant's interface (AC1, AC2, PK1, RC5)](bugs/vlan-at-anothers-interface.md)
 - [Clients ask the other controllers whether one is revoked](decisions/clients-ask-about-certificates.md)
+- [What a token gets that names no ports](decisions/default-token.md)
 
 ## Testing
 
@@ -209,15 +228,23 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Trials for moments that a storm seldom hits](decisions/trials-for-rare-moments.md)
 - [Runs of the workload `paths`](runs/paths.md)
 
+## Other decisions
+
+- [Taking access away at a limit](decisions/taking-access-away.md)
+
 ## Bugs
 
 - [An add under way undid a remove that was answered (K22)](bugs/add-undoes-remove.md)
 - [Controllers did not mend common faults of addresses, logs and proxies (Y3 to Y7, Y9)](bugs/addresses-logs-and-proxies.md)
 - [A tracked packet was let in by one version and judged by the next (3-R2)](bugs/admitted-by-one-version.md)
+- [An adopted switch lost its machines to a new bridge or a new id (TO3, TO4)](bugs/adopted-interfaces-lost-their-ports.md)
 - [Adoption took down an old fabric that ran BFD (3-F1)](bugs/adoption-broke-the-old-bfd.md)
 - [`adopt move` cut what went through a tenant's own router (3-T69)](bugs/adoption-cut-routed-traffic.md)
+- [`adopt move` joined hosts that `protected` ports kept apart (TO9)](bugs/adoption-joined-protected-ports.md)
+- [`adopt back` lifted the guards with no finding (TO2)](bugs/adoption-lifted-the-guards.md)
 - [An adoption put first fragments on the wrong side of `nw_frag` (3-T70)](bugs/adoption-misread-first-fragments.md)
 - [During an adoption, a port served whatever interface had its number](bugs/adoption-served-a-ports-number.md)
+- [An adoption took every time to live for 64 (TO1)](bugs/adoption-took-every-ttl-for-64.md)
 - [The id that `apply` advised made a change commit twice (3-A6)](bugs/advised-id-commits-twice.md)
 - [With one voter and a dead listener, nothing expired (3-T11)](bugs/age-stood-still-beside-a-dead-listener.md)
 - [An agent's certificate ended with no warning (K15)](bugs/agent-certificate-ended.md)
@@ -247,6 +274,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A blank spine drew traffic while its own agent or a neighbour's was down (3-J7, 3-F2)](bugs/blank-spine-draws-traffic.md)
 - [With a block on its waypoint, a tenant on the underlay could apply no file (3-T42)](bugs/block-on-a-waypoint.md)
 - [A blocked machine that returned on another switch passed its block (3-T47)](bugs/blocked-machine-returned-elsewhere.md)
+- [A boot waited behind a held edit that had nothing to do with it (ED12)](bugs/boot-waited-behind-another.md)
 - [An owner that lagged behind the raise let a token past its bounds (K6)](bugs/bounds-at-the-raise.md)
 - [Bridges of one Open vSwitch shared the tracker's zones (3-N16, 3-E6)](bugs/bridges-shared-zones.md)
 - [A burst of one tenant's commits timed out with no fault (U10)](bugs/burst-timed-out.md)
@@ -260,6 +288,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [`certs` signed with the key of a replaced authority (3-O7)](bugs/certs-signed-with-the-wrong-key.md)
 - [The checker ignored an attachment's sources (G5)](bugs/checker-ignored-sources.md)
 - [The lab's checker ignored `towards` (3-Q3, 3-Q4)](bugs/checker-ignored-towards.md)
+- [A step of all clocks ended confirm windows early (Y14)](bugs/clock-step-ended-windows.md)
 - [Links to a distrusted switch were listed as up (3-T102)](bugs/closed-links-listed-as-up.md)
 - [A commit was in force across a silent switch's closed port](bugs/closed-port-at-a-silent-switch.md)
 - [A commit with its id in the header was made twice (3-D7)](bugs/commit-id-in-the-header.md)
@@ -271,6 +300,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [After `confirm`, the next edit of the same copy was refused (3-T32)](bugs/confirmation-disowned-a-copy.md)
 - [A connection outlived its rule if its server could open others (3-N2)](bugs/connection-outlived-its-rule.md)
 - [The server's switch never corrected who opened a connection (3-N4)](bugs/connection-the-wrong-way-round.md)
+- [Two steps counted as a peer's consent, which they were not](bugs/consent-without-a-key.md)
 - [Seventeen places where the manual contradicted itself](bugs/contradictions-in-the-manual.md)
 - [After the controllers had moved, new agents found none](bugs/controllers-that-moved.md)
 - [One dead link cut off a moving machine's second place (3-N11)](bugs/copies-off-the-underlay.md)
@@ -283,17 +313,22 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A backup that could not be restored was reported as made (L3)](bugs/damaged-backup.md)
 - [A lone voter with a damaged log and a damaged note served without commits](bugs/damaged-note-of-a-lone-voter.md)
 - [A controller with a damaged store stayed ready (3-L9)](bugs/damaged-store-stays-ready.md)
+- [A dark switch hid a lost commit, and a mute one kept a site empty (11-N1, 11-N21)](bugs/dark-switch-hid-a-lost-commit.md)
 - [A switch with a dead agent waited behind upgrades](bugs/dead-agent-waited-its-turn.md)
+- [One dead controller made every tenant busy (TC8)](bugs/dead-controller-made-tenants-busy.md)
 - [A newcomer that died held up every change of members](bugs/dead-newcomer.md)
+- [Beside one dead spine, new paths crossed links that were down (LI3)](bugs/dead-spine-hid-dead-links.md)
 - [A commit that was decided in time can take effect late (C7)](bugs/decided-in-time-lands-late.md)
 - [A commit that one switch declined stopped its tenant's others](bugs/declined-commit-held-its-tenant.md)
 - [A rollback that a switch declined was given up](bugs/declined-rollback-given-up.md)
 - [Deleted tenants that came back passed a token's bound (3-A10)](bugs/deleted-tenants-passed-the-bound.md)
+- [Deleted tenants used up their token for good (Y13, ST3, AC8)](bugs/deleted-tenants-used-up-their-token.md)
 - [An unconfirmed deletion was never rolled back (3-D2)](bugs/deletion-with-no-way-back.md)
 - [A sick disk or a flood lost the audit entries of denials without a trace (K28)](bugs/denials-on-a-sick-disk.md)
 - [A deposed leader ended the wait for newer voters (3-T16)](bugs/deposed-leader-ends-the-doubt.md)
 - [A frame on a detour could outlast its version (3-T68)](bugs/detour-outlasted-its-version.md)
 - [Disks from before the raise didn't wait for silent switches (4-L2, 4-L1)](bugs/disks-from-before-the-raise.md)
+- [Going back to 0.7.0 or 0.8.0 after the raise was not refused (OP3)](bugs/downgrade-was-not-refused.md)
 - [A draft that vanished during a copy stopped a controller (3-T50)](bugs/draft-vanished-during-a-copy.md)
 - [A drain moved working tenants onto a link that was down (3-F4, 3-J3)](bugs/drain-onto-dead-link.md)
 - [A drain overlooked a pending rollback (3-F6, 3-J4)](bugs/drain-overlooked-a-rollback.md)
@@ -312,6 +347,9 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Commits that waited for a dead switch shut out those that didn't need it (C6)](bugs/echo-counts-as-blocked.md)
 - [Half of all links never got a lease (9-T8)](bugs/echoes-lost-a-bit.md)
 - [A distant edge of busy tenants stayed distrusted, or evicted](bugs/edge-always-a-flip-behind.md)
+- [An edit damaged its file, and a file could not name what edits had brought (ED13, ED14, ED15)](bugs/edit-damaged-its-file.md)
+- [An edit in a confirm window stopped the rollback (ED1, ED2, ST1)](bugs/edit-stopped-its-rollback.md)
+- [Edits grew a tenant that could no longer be compiled or read (LI2, ED4)](bugs/edits-outgrew-the-compiler.md)
 - [Backups of an empty ledger replaced the true ones (3-D4)](bugs/empty-cluster-replaces-backups.md)
 - [`apply -f ""` applied the working folder (3-A13)](bugs/empty-path.md)
 - [A newcomer's empty row took the room of a rollback (3-T90)](bugs/empty-row-took-kept-room.md)
@@ -330,10 +368,13 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Three agents' keys held the whole cluster (K30)](bugs/false-marks.md)
 - [A fast clock got a commit refused early (3-L7)](bugs/fast-clock-refuses-early.md)
 - [A file took traffic around a block (3-N5)](bugs/file-around-block.md)
+- [A tenant's file was lost or disowned with its history (ED3, LI5)](bugs/file-lost-with-its-history.md)
+- [An ordinary file removed every machine of edits (ED5, ED6, ED7, ED10)](bugs/file-removed-the-edits-machines.md)
 - [A network file undoes nothing that its author didn't know of](bugs/files-undo-nothing.md)
 - [The first admin token's commits outlived it, and alarms showed another tenant's rules (A11)](bugs/first-admin-token-and-alarms.md)
 - [A tenant's first file could put a blocked address on another switch (3-T89)](bugs/first-file-around-a-block.md)
 - [A guard that came with an agent's first survey left no mark (3-T9)](bugs/first-survey-left-no-mark.md)
+- [A flap of BFD got an isolation refused](bugs/flap-refused-an-isolation.md)
 - [An agent that was paused in a staged flip took the flip back](bugs/flip-taken-back.md)
 - [Tenants of a folder made way for each other only once (3-A12)](bugs/folder-makes-way-once.md)
 - [A folder, repeated under its request id, undid a later commit (3-A4)](bugs/folder-repeat-undoes.md)
@@ -359,11 +400,13 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A planted bug was only half planted](bugs/half-planted-bug.md)
 - [Shards stayed with a dead controller while the others had handed over](bugs/handed-over-and-needed.md)
 - [`SWITCH_UNREACHABLE` named switches that were well (U5)](bugs/healthy-switches-blamed.md)
+- [A held cluster on old disks wrote the newest backup (TO6)](bugs/held-ledger-made-the-newest-backup.md)
 - [A commit was held for another's room until the version that it confirmed was rolled back](bugs/held-past-its-window.md)
 - [A hello from before a forced start was believed after it](bugs/hello-outlived-a-forced-start.md)
 - [`cluster hold` and a restore revoked no token](bugs/hold-and-restore-kept-tokens.md)
 - [`cluster hold` during a restore said that it had worked, and held nothing](bugs/hold-in-a-restore.md)
 - [A refusal named another tenant (K6)](bugs/holder-named.md)
+- [`HitlessHubDown` outlasted its hall (LG7)](bugs/hub-alert-outlasted-the-hall.md)
 - [An ICMP error about a denied connection still passes (3-T24)](bugs/icmp-error-outlives-its-rule.md)
 - [A guard for ICMP with an IPv6 address stopped no ping (3-N13, 3-F12)](bugs/icmp-guard-missed-ipv6.md)
 - [Cancelling nothing erased the audit trail, and long entries hid others](bugs/idle-cancellations.md)
@@ -373,12 +416,17 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A silent switch stopped commits that didn't change it, and `evict` didn't help (K14, U4)](bugs/in-the-way-of-other-commits.md)
 - [A folder with an invalid file was applied (3-T34)](bugs/invalid-file-behind-a-conflict.md)
 - [A full table hid that a folder's file was invalid (3-T73)](bugs/invalid-file-behind-a-full-table.md)
+- [Denied packets passed between two edges that an answer called isolated (AB4)](bugs/isolated-edges-reached-each-other.md)
+- [An isolation took the last way between hosts (AB3, AB5, OP2, PK7)](bugs/isolation-took-the-last-way.md)
 - [The kernel's tracker doesn't learn every connection in mid-stream (3-T80)](bugs/kernel-learns-no-connection.md)
 - [On the kernel datapath, one tenant's lone fragments stop another's fragmented datagrams (3-X5)](bugs/kernel-shares-its-fragment-store.md)
 - [Three failures of the lab and the judge under `audit.load`](bugs/lab-failed-beside-the-load.md)
 - [Seed 2126: a lagging edge that a restore took past a lost version](bugs/lagging-edge-and-restore.md)
 - [A large write stopped Open vSwitch's forwarding (S3)](bugs/large-bundles.md)
 - [Reading a large slice stopped Open vSwitch's forwarding (S3)](bugs/large-dumps.md)
+- [`apply` of a folder of large files applied none (TC3)](bugs/large-folder-was-never-applied.md)
+- [The manual's largest tenant could be neither applied nor deleted (LI6)](bugs/largest-tenant-fitted-no-record.md)
+- [A machine without an id was served as the next tenant's after an isolation (AB1)](bugs/last-machine-without-an-id.md)
 - [An acknowledged commit overflowed table 7 at its flip (3-R7)](bugs/last-table-overflowed.md)
 - [A fabric edit took a tenant's last working path (3-T8)](bugs/last-working-path-removed.md)
 - [A controller that woke undid an administrator's later change (A2, C4, A7)](bugs/late-admin-call.md)
@@ -388,10 +436,13 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A late commit is refused only for what was in its way](bugs/late-commits.md)
 - [A request that was held up is not begun](bugs/late-requests.md)
 - [Under overload a rebooted switch came back late, and its packets were dropped](bugs/late-returns.md)
+- [A leader that could commit nothing stayed leader (TR3)](bugs/leader-that-could-not-commit-stayed.md)
 - [The agent's copy of a delivered packet entered the fabric again (3-R4)](bugs/learning-copy-entered-again.md)
 - [A host without a `mac` gets half of its answers to ARP (3-T103)](bugs/learning-halves-arp-answers.md)
 - [A lease kept a closed link open (9-T6)](bugs/lease-kept-a-closed-link-open.md)
 - [A lease outlived its `dhcp`](bugs/lease-outlived-its-dhcp.md)
+- [A rolling reboot of spines closed links that routes still used (AB8)](bugs/leaving-was-no-worse-than-flapping.md)
+- [A leftover interface with the same id kept the traffic (Y15)](bugs/leftover-interface-kept-the-traffic.md)
 - [`apply` took the format level from a controller that was starting](bugs/level-from-a-ping.md)
 - [A controller that lagged refused a commit for a level that had been raised](bugs/level-on-a-lagging-controller.md)
 - [The format level was raised while a controller was on its way back](bugs/level-raised-without-a-controller.md)
@@ -402,6 +453,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A rebooted switch's links were opened with no proof (3-E1)](bugs/links-reopened-from-memory.md)
 - [Empty voters erased the last copy of the ledger, at a listener](bugs/listener-erased.md)
 - [A full disk kept a controller down, though its start would have made room](bugs/live-store-kept-a-start-down.md)
+- [A voter that had run all along was replaced (LG6)](bugs/live-voter-was-replaced.md)
 - [A lone voter served without its newest log file (3-D9)](bugs/lone-voter-without-its-log.md)
 - [A version was collected while short pauses held a packet on a path of over four links (K10)](bugs/long-paths.md)
 - [A tracked file that outgrew its stages became stateless (3-E4)](bugs/many-lists-stateless.md)
@@ -418,10 +470,20 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [After two moves, a connection was cut with another rule (3-T25)](bugs/moved-connection-went-with-another-rule.md)
 - [Agents dropped a member that had been moved](bugs/moved-member-disowned-itself.md)
 - [Network files let through what they seemed to deny (K8)](bugs/network-file-holes.md)
+- [The Neutron driver deleted tenants that were not its own (11-N5, NE8)](bugs/neutron-deleted-strangers.md)
+- [A port in Neutron lost its lease, or got no route (NE3, NE9)](bugs/neutron-first-addresses.md)
+- [Neutron didn't show what was not in force (11-N8, Y17, NE6, NE7)](bugs/neutron-hid-failures.md)
+- [Under a web server the Neutron driver never swept (NE1)](bugs/neutron-no-background-work.md)
+- [A refusal cut off a running machine (NE5, ST3)](bugs/neutron-refusal-cut-machines-off.md)
+- [A change in Neutron relied on another call to send it (NE2, 11-N7)](bugs/neutron-relied-on-another-call.md)
+- [A new agent closed the named interfaces of a half-written slice (PK2)](bugs/new-agent-closed-named-interfaces.md)
+- [A new device behind a kept row was served as the old machine (11-N18)](bugs/new-device-behind-a-kept-row.md)
+- [A new machine inherited the connections of its address's last holder (Y10)](bugs/new-holder-inherited-connections.md)
 - [A new link at a silent switch stopped commits over its old links](bugs/new-link-at-a-silent-switch.md)
 - [A new tenant was put behind a switch that was safe to unplug (3-T99)](bugs/new-tenant-behind-a-drain.md)
 - [A new voter crashed if the clocks differed a little (3-T12)](bugs/newcomer-crashes-on-clock-skew.md)
 - [Nothing warned of the controllers' certificates (3-O10)](bugs/no-warning-of-controllers-certificates.md)
+- [Two controllers each left the lead to the other (10-S2)](bugs/nobody-would-lead.md)
 - [A machine that changed from its port's number to its interface's id was cut off for 12 s (9-T1)](bugs/number-kept-the-interface.md)
 - [Old disks gave a tenant's number out twice (K2)](bugs/numbers-used-twice.md)
 - [A huge version got a 503, and `..` could be committed but not looked up (C, "Small")](bugs/odd-version-and-id.md)
@@ -434,9 +496,11 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [One connection used up its tenant's 32,768 (3-N8)](bugs/one-connection-filled-the-zone.md)
 - [Builds that shared level 6 read it differently](bugs/one-level-several-meanings.md)
 - [The kernel's guest once lost one datagram in the restart of Open vSwitch](bugs/one-lost-datagram.md)
+- [A machine or a peer that had two ports among the live versions was cut off (PK3, TO5, 11-N27)](bugs/one-machine-at-two-ports.md)
 - [The disks of a wrong start erased a single newer one](bugs/one-newer-disk.md)
 - [One controller that was filled from a backup overruled two intact disks](bugs/one-restored-overruled-two.md)
 - [Two releases had one version](bugs/one-version-for-two-releases.md)
+- [Controllers behind a one-way cut kept their shards (TR1, TR2)](bugs/one-way-cuts-kept-their-shards.md)
 - [A busy server without a `mac` got no answers to its ARP (3-N9)](bugs/openings-starved-arp.md)
 - [Hosts that are not the lab's](bugs/other-hosts.md)
 - [A witness vouched for a stop that was out of date (K1, K21)](bugs/outdated-stop.md)
@@ -457,6 +521,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Two dead listeners made a proof void (3-T13)](bugs/proof-void-beside-dead-listeners.md)
 - [A packet of IP protocol 0 kept its DSCP, and looped for ever (S2)](bugs/protocol-zero.md)
 - [Wrong cables, swapped agents and blank clones went unnoticed (K4, K5, K17)](bugs/proving-links.md)
+- [A purged log hid a wrong start from the only newer disk (11-N2)](bugs/purged-log-hid-a-wrong-start.md)
 - [A restarted agent closed a link that the fabric had moved](bugs/question-before-the-survey.md)
 - [A quiet link anywhere held up every old version with `towards` (K37)](bugs/quiet-link-held-all-versions.md)
 - [At its bound on disk space, a token could delete nothing (3-T17)](bugs/quota-refused-deletes.md)
@@ -471,11 +536,14 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A switch that rebooted during a restore was not refilled](bugs/refill-under-a-lowered-capacity.md)
 - [An invalid commit got a 503 in place of its refusal (U13)](bugs/refusal-behind-a-silent-switch.md)
 - [A refused first commit used up one of its token's tenants (3-T37)](bugs/refused-tenant-kept-its-place.md)
+- [Each rehearsal left four files in `/dev/shm` (FS2)](bugs/rehearsal-left-notes.md)
 - [A reinstated certificate was revoked again](bugs/reinstated-and-revoked-again.md)
 - [The lab's relays stopped passing connections, for good](bugs/relays-wedge.md)
 - [Releasing a switch lifted a lost guard, and lowered the format level (3-T55)](bugs/release-lifted-a-guard.md)
 - [Giving up lost commits skipped no versions (K23)](bugs/release-skipped-no-versions.md)
 - [`cluster remove` counted on a hung disk (3-L4)](bugs/removal-beside-a-hung-disk.md)
+- [A machine could not be removed while its tenant had a change in JSON (11-N14)](bugs/removal-refused-beside-json.md)
+- [A machine could not be removed on a full table, or at its token's bound (LI4, Y12)](bugs/removals-were-refused.md)
 - [A removed switch forwards between its own ports under `IN_FORCE` (K33)](bugs/removed-switch-forwards.md)
 - [A removed voter completed a cold start without its successor (3-L1)](bugs/removed-voter-completes-the-roll.md)
 - [systemd started a removed voter again (3-T29)](bugs/removed-voter-was-restarted.md)
@@ -486,7 +554,10 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A file that was repeated after the raise to level 6 was refused (3-T85)](bugs/repeat-across-the-raise.md)
 - [A revocation was collected beside an edge that had been replaced](bugs/replaced-edge.md)
 - [Hardware that had been replaced got its deleted flows back (3-T19)](bugs/replaced-hardware-refilled-itself.md)
+- [An interface that was replaced under its name got the old tenant's traffic (Y11)](bugs/replaced-interface-kept-its-number.md)
+- [A machine that replaced another while its switch was away was never served (AB7)](bugs/replaced-machine-was-never-served.md)
 - [`status` called a version in force after its rollback](bugs/replaced-version-in-force.md)
+- [A replacement left two voters (LG2, LG3)](bugs/replacement-cost-the-majority.md)
 - [A reply could open a TCP connection (K8)](bugs/replies-opened-connections.md)
 - [`replies: true` was stateless in files that 0.2.0 would not accept (3-N6)](bugs/replies-true-stateless.md)
 - [A reply turned a connection that the tracker had guessed right (3-T53)](bugs/reply-turned-a-right-guess.md)
@@ -513,18 +584,22 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A revoked certificate was let in at every start (A1)](bugs/revoked-certificate-at-a-start.md)
 - [A revoked controller took a switch over (K12)](bugs/revoked-controller-took-a-switch.md)
 - [A revoked controller that still ran could not be removed](bugs/revoked-member-unremovable.md)
+- [Revoking a controller's certificate got wrong answers (TC6, TC7)](bugs/revoking-a-controller-answered-wrongly.md)
 - [An empty disk answered a revoked certificate's roll call (A1)](bugs/roll-call-on-an-empty-disk.md)
 - [After a drain, `rollback` undid nothing (3-A8, 3-F8)](bugs/rollback-after-drain.md)
 - [A large rollback was undone because its agent was busy with it](bugs/rollback-and-a-busy-agent.md)
 - [A rollback gave a port to a stranger (3-E2)](bugs/rollback-bound-a-port-by-number.md)
 - [Another tenant's machine stopped an automatic rollback (3-T58)](bugs/rollback-declined-for-a-port.md)
 - [During a drain, a rollback made a stateless version tracked (3-T43)](bugs/rollback-in-a-drain-changed-verdicts.md)
+- [After a switch was replaced, an automatic rollback left its machine cut off (TO8)](bugs/rollback-on-a-new-database.md)
 - [A rollback returned to a dead link, or lost its ports' interfaces (3-T98)](bugs/rollback-on-other-paths.md)
 - [A rollback during a reboot closed another tenant's port (3-T63)](bugs/rollback-overtook-a-refill.md)
 - [A rollback to another version passed for a repeat (3-T31)](bugs/rollback-passed-for-a-repeat.md)
 - [A rollback, repeated after a drain, was refused though it was done (3-T5)](bugs/rollback-repeat-after-drain.md)
 - [`apply --confirm-within` named a later time than that of the rollback](bugs/rollback-time-named-late.md)
 - [A rollback brought outdated rules back unseen (4-P1)](bugs/rollback-to-an-outdated-version.md)
+- [A rollback to an attachment that the switch never saw closed its port (RC1, RC2)](bugs/rollback-to-what-the-switch-never-saw.md)
+- [A rollback undid what it must keep (RC3, ED9, ED11, 11-N10)](bugs/rollback-undid-what-it-must-keep.md)
 - [An automatic rollback waited for a route to a dead leaf](bugs/rollback-waited-for-a-route.md)
 - [A deleted tenant whose return was rolled back stayed listed (3-T36)](bugs/rolled-back-return.md)
 - [Sound switches were blamed when room came at the last moment](bugs/room-at-the-last-moment.md)
@@ -555,12 +630,14 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A silent name server cut an agent from all controllers (S7)](bugs/slow-names.md)
 - [A rebooted switch is not always back in 5 s (U7)](bugs/slow-reboots.md)
 - [A file of 311 KB filled a heap of 6 GiB (3-A3)](bugs/small-file-fills-the-heap.md)
+- [Small texts filled the controllers' heaps (LI1, ED8)](bugs/small-texts-filled-the-heap.md)
 - [A controller whose snapshot was ahead of its log never caught up (L5)](bugs/snapshot-ahead-of-the-log.md)
 - [A tenant wrote another's policy through the administrator's hands](bugs/source-of-another-tenant.md)
 - [A change in JSON passed for what its `source` compiles to (3-T87)](bugs/source-passed-for-compiled.md)
 - [A source that was read back lost a rule](bugs/source-read-back.md)
 - [Three characters in a source stopped controller after controller (3-A1)](bugs/source-stops-controllers.md)
 - [Stored sources held all workers, and an automatic rollback waited (3-A5)](bugs/sources-hold-the-workers.md)
+- [A spare stopped the start after a loss of power (LG1, LG4, LG5)](bugs/spare-stopped-a-cold-start.md)
 - [A version made way for a commit that no longer waited (K10)](bugs/stale-appeal.md)
 - [The list of links lacked acknowledged edits (3-L8)](bugs/stale-links.md)
 - [After a stall of the ledger, an owner took no commit for four times as long (C3)](bugs/stall-shuts-the-window.md)
@@ -571,6 +648,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A new agent with no stream ousted one that had its streams (3-T67)](bugs/successor-without-a-stream.md)
 - [A suspended host accepted a revoked token](bugs/suspended-host-took-a-token.md)
 - [`IN_FORCE` was said while a switch was in doubt (K9)](bugs/switches-in-doubt.md)
+- [A new gateway could take hundreds of thousands of prefixes](bugs/takings-had-no-bound.md)
 - [Eight tenants' connections filled Linux's table (3-T75)](bugs/tenants-filled-linuxs-table.md)
 - [A failed write of the members split the cluster, and one of the term emptied its file (Y1, Y8)](bugs/term-and-members-files.md)
 - [A voter kept another history, because a term was used twice (L8)](bugs/terms-used-twice.md)
@@ -587,6 +665,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Collecting a switch's last tracked version dropped packets (3-R5)](bugs/tracker-fixtures-went-early.md)
 - [The user-space tracker loses some allowed datagrams in fragments (3-N7)](bugs/tracker-loses-fragments.md)
 - [Tracking that began cut the connections of open rules (4-T1)](bugs/tracking-cut-connections.md)
+- [One token filled a whole table of attachments (AC3)](bugs/twins-passed-the-share.md)
 - [Another tenant took the room of a rollback's IPv6 twins (3-R8)](bugs/twins-took-the-way-back.md)
 - [Two failures that the check had by luck](bugs/two-races-in-the-check.md)
 - [Two seeds that failed once the fixes of 0.3.0 met](bugs/two-seeds-after-the-merge.md)
@@ -619,6 +698,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [The web page said things that were not so (W1 to W9)](bugs/web-page-told-untruths.md)
 - [An agent misjudged whether it had a successor (S5, S6)](bugs/who-has-the-switch.md)
 - [During a confirm window, a port's next tenant got the last one's machine (3-T64)](bugs/window-bound-the-next-tenant.md)
+- [A commit with a confirm window left a silent edge, and was never rolled back (AB2)](bugs/window-left-a-silent-edge.md)
 - [Confirm windows that ended early, or in no rollback](bugs/windows-that-failed.md)
 - [A voter that missed a replacement shut the new voter out (3-T14)](bugs/woken-voter-shuts-out-the-newcomer.md)
 - [One disk of a wrong start erased the newer disks of two](bugs/wrong-start-erased-newer-disks.md)
@@ -672,9 +752,11 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A second reading of the changed tests and the arguments, for 0.6.0](runs/second-reading-for-0.6.0.md)
 - [Testing 0.6.0 again](runs/second-tests-for-0.6.0.md)
 - [Fresh seeds and second readings for 0.9.0](runs/seeds-for-0.9.0.md)
+- [The state of 0.10.0](runs/state-of-0.10.0.md)
 - [What release 0.7.0 leaves open](runs/state-of-0.7.0.md)
 - [What release 0.8.0 leaves open](runs/state-of-0.8.0.md)
 - [What release 0.9.0 leaves open](runs/state-of-0.9.0.md)
+- [New testers' finds for 0.10.0](runs/tests-for-0.10.0.md)
 - [The promises, checked while 0.8.0 grew](runs/tests-for-0.8.0.md)
 - [The tests of the agent's fixes for 0.6.0, without those fixes](runs/tests-without-their-fixes.md)
 - [The controllers' upgrade at 500 commits a second](runs/the-upgrade-at-500-a-second.md)
