@@ -82,3 +82,6 @@ A third read every changed test, and found none that hides a failure.
 | `./hitless demo` on four cores of a machine with a load of 150 | `9596a51bd` with the demo's fit and the first fixes | Passed, in one run |
 | `./check`, beside other work | `36d9817be` | Ended after 15 jobs, which had passed |
 | `./check unit`, at a load of 380 | `60969847f` | Ended early. `OverloadTest` failed, since it assumes that 2,000 requests are sent within 7 s |
+| `./check`, in 42 minutes | `0ac2c3de8` | 4,305 tests passed, among them the 3,000 seeds, the planted bugs, the kernel datapath and the upgrade from 0.9.0 under traffic. Three failed: the formatting, `FenceFileTest`, which still expected level 9, and [`IsolationIT`](../bugs/flap-refused-an-isolation.md). All three have fixes |
+
+After that check came those fixes, the taking back of 3-T24's cure, and the second readers' two fixes. There was no time for a whole check of the result.

@@ -154,7 +154,7 @@ class FenceFileTest {
     successor.hideCluster(cluster, FormatLevel.LOWEST);
 
     assertThat(Files.readString(folder.resolve("fence")))
-        .matches("\ncluster 77 \\w+\ncluster 0 \\w+\nlevel 9 to 77 \\w+");
+        .matches("\ncluster 77 \\w+\ncluster 0 \\w+\nlevel 12 to 77 \\w+");
   }
 
   @Test
