@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.hitless</groupId>
   <artifactId>hitless</artifactId>
-  <version>0.10.0</version>
+  <version>0.11.0</version>
   <packaging>pom</packaging>
   <description>A network controller whose updates, failovers and upgrades tenants don't notice.</description>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.hitless</groupId>
     <artifactId>hitless</artifactId>
-    <version>0.10.0</version>
+    <version>0.11.0</version>
   </parent>
   <artifactId>hitless-agent</artifactId>
   <description>The fence, admission, and slices to flow entries and back.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.hitless</groupId>
     <artifactId>hitless</artifactId>
-    <version>0.10.0</version>
+    <version>0.11.0</version>
   </parent>
   <artifactId>hitless-cli</artifactId>
   <description>The hitless command.</description>

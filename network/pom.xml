@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.hitless</groupId>
     <artifactId>hitless</artifactId>
-    <version>0.10.0</version>
+    <version>0.11.0</version>
   </parent>
   <artifactId>hitless-network</artifactId>
   <description>Compiles a tenant's network from YAML into rules, and follows packets through rules. No I/O.</description>

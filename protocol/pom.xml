@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.hitless</groupId>
     <artifactId>hitless</artifactId>
-    <version>0.10.0</version>
+    <version>0.11.0</version>
   </parent>
   <artifactId>hitless-protocol</artifactId>
   <description>The operator API, the agent stream and the ledger records, and their mapping to policy.</description>

@@ -37,6 +37,9 @@ public final class FormatLevel {
   /** The level of release 0.10.0. */
   public static final int TENTH_RELEASE = 13;
 
+  /** The level of release 0.11.0. */
+  public static final int ELEVENTH_RELEASE = 14;
+
   /**
    * The lowest level at which this build commits, and writes to switches. A ledger below it opens,
    * replays, answers reads and can be raised.
@@ -44,7 +47,7 @@ public final class FormatLevel {
   public static final int LOWEST = NINTH_RELEASE;
 
   /** The highest level that this build understands. */
-  public static final int SUPPORTED = TENTH_RELEASE;
+  public static final int SUPPORTED = ELEVENTH_RELEASE;
 
   /** Why nothing is committed below {@link #LOWEST}. */
   public static final String TOO_OLD_TO_COMMIT =

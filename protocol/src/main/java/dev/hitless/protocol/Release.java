@@ -12,7 +12,9 @@ public final class Release {
 
   /** Each release brought one level, and the first of them {@link FormatLevel#FIRST_RELEASE}. */
   private static final List<String> EARLIER =
-      List.of("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0");
+      List.of(
+          "0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0",
+          "0.10.0");
 
   private Release() {}
 

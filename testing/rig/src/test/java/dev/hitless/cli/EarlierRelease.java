@@ -16,7 +16,8 @@ enum EarlierRelease {
   SIXTH("6bacc579", FormatLevel.SIXTH_RELEASE),
   SEVENTH("a9b126d8", FormatLevel.SEVENTH_RELEASE),
   EIGHTH("6ddb2363", FormatLevel.EIGHTH_RELEASE),
-  NINTH("9596a51bd", FormatLevel.NINTH_RELEASE);
+  NINTH("9596a51bd", FormatLevel.NINTH_RELEASE),
+  TENTH("fb4715535", FormatLevel.TENTH_RELEASE);
 
   private static final int BUILD_MINUTES = 20;
 
