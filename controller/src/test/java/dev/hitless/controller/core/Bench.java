@@ -99,6 +99,7 @@ final class Bench {
   private final Map<FakeAgent, Long> pausedUntilMs = new HashMap<>();
   private final Map<FakeAgent, Long> writeDelaysMs = new HashMap<>();
   private final Map<FakeAgent, Long> delaysMs = new HashMap<>();
+  private final Map<ControllerId, Long> orderDelaysMs = new HashMap<>();
   private final CoreSettings coreSettings;
   private long nowMs = 1_800_000_000_000L;
   private long lastId;
@@ -247,6 +248,11 @@ final class Bench {
   void lag(ControllerId id, long lagMs) {
     lagging.merge(
         id, new Inbox(lagMs, new ArrayDeque<>()), (before, _) -> new Inbox(lagMs, before.events()));
+  }
+
+  /** From now on its orders leave that much later, though its deciding thread is idle. */
+  void delayOrders(ControllerId id, long delayMs) {
+    orderDelaysMs.put(id, delayMs);
   }
 
   /** Starts a killed controller again, with no agent connected to it. */
@@ -459,7 +465,10 @@ final class Bench {
         } else if (order.hasNeighbour()) {
           agent.neighbours.addAll(order.getNeighbour().getCablesList());
         } else if (nowMs < pausedUntilMs.getOrDefault(agent, 0L)
-            || nowMs < sentMs + delaysMs.getOrDefault(agent, 0L)) {
+            || nowMs
+                < sentMs
+                    + delaysMs.getOrDefault(agent, 0L)
+                    + orderDelaysMs.getOrDefault(from, 0L)) {
           inFlight.add(() -> carryOut(from, effect, sentMs));
         } else if (agent.connected && order.hasDrain()) {
           drain(from, stream, agent, order.getDrain());

@@ -7,6 +7,7 @@ import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.health.ClusterHealth;
 import dev.hitless.controller.core.health.Fitness;
 import dev.hitless.controller.core.health.MemberHealth;
+import dev.hitless.controller.core.health.Share;
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.wire.peer.Heartbeat;
@@ -47,6 +48,15 @@ class SlowMajorityTest {
     Heartbeat said = Heartbeat.newBuilder().setSyncMs(syncMs).build();
     Fitness any = Fitness.IMPAIRED;
     return new MemberHealth(
-        said, silentMs, Optional.empty(), false, Optional.empty(), any, any, true, true);
+        said,
+        silentMs,
+        Optional.empty(),
+        false,
+        Optional.empty(),
+        any,
+        any,
+        true,
+        true,
+        Share.WHOLE);
   }
 }

@@ -53,6 +53,57 @@ class SlowRoundsTest {
   }
 
   @Test
+  void oneThatStaysSlowIsTriedAgainWithAFewShardsOnly() {
+    commitFor(2);
+    bench.delayOrders(SLOW, 200);
+    commitFor(5);
+    int most = 0;
+    for (int second = 0; second < 28; second++) {
+      commitFor(1);
+      most = Math.max(most, shardsOf(SLOW));
+    }
+
+    assertThat(most).isBetween(1, 5);
+  }
+
+  @Test
+  void oneThatIsOnlySlowerKeepsFewerShardsUntilItIsQuickAgain() {
+    commitFor(2);
+    bench.delayOrders(SLOW, 60);
+    commitFor(8);
+    assertThat(shardsOf(SLOW)).isEqualTo(20);
+    commitFor(4);
+    assertThat(shardsOf(SLOW)).isEqualTo(12);
+
+    bench.delayOrders(SLOW, 0);
+    commitFor(15);
+    assertThat(shardsOf(SLOW)).isEqualTo(12);
+    bench.runUntil(() -> shardsOf(SLOW) == 20);
+  }
+
+  @Test
+  void itAlsoTakesFewerOfADeadControllersShards() {
+    commitFor(2);
+    bench.delayOrders(SLOW, 60);
+    commitFor(12);
+    bench.kill(new ControllerId("c3"));
+    commitFor(2);
+
+    assertThat(shardsOf(SLOW)).isEqualTo(20);
+    assertThat(shardsOf(QUICK)).isEqualTo(40);
+  }
+
+  @Test
+  void oneThatIsSlowerBecauseItIsBusyKeepsItsShare() {
+    commitFor(2);
+    var epoch = bench.ledger().ownership().epoch();
+    bench.lag(SLOW, 60);
+    commitFor(14);
+
+    assertThat(bench.ledger().ownership().epoch()).isEqualTo(epoch);
+  }
+
+  @Test
   void aSwitchThatIsSlowForAllMovesNothing() {
     commitFor(2);
     var epoch = bench.ledger().ownership().epoch();

@@ -33,14 +33,16 @@ final class FlapDamper {
 
   private final Map<Symptom, Spell> spells = new EnumMap<>(Symptom.class);
   private final Set<Symptom> present = EnumSet.of(Symptom.ABSENT);
+  private final ShareDamper shareDamper = new ShareDamper();
   private long downMs;
   private long symptomMs;
 
-  void observe(Set<Symptom> seen, long nowMs) {
+  void observe(Set<Symptom> seen, ShareDamper.Pace pace, long nowMs) {
     if (seen.contains(Symptom.ABSENT)) {
       // What it had before a restart says nothing of the new process.
       spells.clear();
       present.clear();
+      shareDamper.forget(nowMs);
     }
     for (Symptom symptom : Symptom.values()) {
       if (seen.contains(symptom)) {
@@ -51,6 +53,10 @@ final class FlapDamper {
     }
     downMs = present.stream().anyMatch(each -> each.toOwn == Fitness.DOWN) ? nowMs : downMs;
     symptomMs = present.isEmpty() ? symptomMs : nowMs;
+    boolean wasRelieved =
+        spells.entrySet().stream()
+            .anyMatch(each -> each.getKey().isSlowness() && nowMs < each.getValue().doubtUntilMs);
+    shareDamper.observe(pace, wasRelieved, nowMs);
   }
 
   private long seenMs(Symptom symptom) {
@@ -110,6 +116,9 @@ final class FlapDamper {
         toOwn,
         toLead,
         nowMs - downMs >= SETTLED_MS,
-        toOwn == Fitness.FIT && nowMs - symptomMs >= WARM_MS && symptomDetector.keepsUp(evidence));
+        toOwn == Fitness.FIT && nowMs - symptomMs >= WARM_MS && symptomDetector.keepsUp(evidence),
+        shareDamper.share() == Share.FEW && !symptomDetector.isSpared(evidence)
+            ? Share.HALF
+            : shareDamper.share());
   }
 }

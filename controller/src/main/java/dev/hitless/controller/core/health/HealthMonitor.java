@@ -80,7 +80,12 @@ public final class HealthMonitor {
     members.forEach(
         (id, member) -> {
           SymptomDetector.Evidence evidence = member.evidence(awakeMs);
-          member.flapDamper().observe(symptomDetector.symptomsOf(evidence, self), awakeMs);
+          member
+              .flapDamper()
+              .observe(
+                  symptomDetector.symptomsOf(evidence, self),
+                  symptomDetector.paceOf(evidence),
+                  awakeMs);
           assessments.put(id, member.flapDamper().assess(evidence, symptomDetector, awakeMs));
         });
     ownFitnessToLead = assessments.getOrDefault(self, MemberHealth.UNKNOWN).toLead();

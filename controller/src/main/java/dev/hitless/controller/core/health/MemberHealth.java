@@ -23,7 +23,8 @@ public record MemberHealth(
     Fitness toOwn,
     Fitness toLead,
     boolean settled,
-    boolean warm) {
+    boolean warm,
+    Share share) {
   static final MemberHealth UNKNOWN =
       new MemberHealth(
           Heartbeat.getDefaultInstance(),
@@ -34,7 +35,8 @@ public record MemberHealth(
           Fitness.DOWN,
           Fitness.DOWN,
           false,
-          false);
+          false,
+          Share.WHOLE);
 
   /** To follow the controller's name. Empty if it is fit. */
   public Optional<String> whyUnfit() {

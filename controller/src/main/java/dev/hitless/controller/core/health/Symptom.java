@@ -53,6 +53,11 @@ public enum Symptom {
     return probationMs > 0 && this != SILENT;
   }
 
+  /** Whether it may come back with the shards, and so these should come back by degrees. */
+  boolean isSlowness() {
+    return this == STARVED || this == SLOW_ROUNDS;
+  }
+
   /** Whether somebody should look into it. The rest are part of every start and stop. */
   public boolean isFault() {
     return this != ABSENT && this != LEAVING && this != SOME_SWITCHES_MISSING && this != WARMING_UP;

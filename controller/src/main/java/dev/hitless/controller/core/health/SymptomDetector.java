@@ -37,6 +37,10 @@ final class SymptomDetector {
 
   private static final int MIN_WORKING_CPU_PERCENT = 50;
   private static final int FULL_CPU_PERCENT = 95;
+  private static final int BUSIER_BY_PERCENT = 10;
+
+  /** More than the distance between two sites of a cluster adds to a round. */
+  private static final long SLOWER_BY_MS = 40;
 
   /** This much of a deciding thread's work comes with its shards. The rest is applying records. */
   private static final double OWNING_SHARE = 0.5;
@@ -181,6 +185,27 @@ final class SymptomDetector {
         && quicker.stream()
             .mapToDouble(each -> each.said.getCpuPercent() * (1 + OWNING_SHARE / quicker.size()))
             .allMatch(cpuPercent -> cpuPercent <= FULL_CPU_PERCENT);
+  }
+
+  /**
+   * Against the slowest of the others that work. One whose deciding thread runs for longer than
+   * theirs is busy, or its code is cold, and that is no reason to take work from it.
+   */
+  ShareDamper.Pace paceOf(Evidence member) {
+    List<Heartbeat> others =
+        workingBeside(member).map(Evidence::said).filter(said -> said.getRoundMs() > 0).toList();
+    long ownMs = member.said.getRoundMs();
+    long theirMs = others.stream().mapToLong(Heartbeat::getRoundMs).max().orElse(0);
+    int theirCpu = others.stream().mapToInt(Heartbeat::getCpuPercent).max().orElse(0);
+    if (ownMs <= Math.max(theirMs + SLOWER_BY_MS / 2, theirMs * 3 / 2)) {
+      return ShareDamper.Pace.EVEN;
+    }
+    return !others.isEmpty()
+            && isHeard(member)
+            && ownMs > Math.max(theirMs + SLOWER_BY_MS, 2 * theirMs)
+            && member.said.getCpuPercent() <= theirCpu + BUSIER_BY_PERCENT
+        ? ShareDamper.Pace.SLOW
+        : ShareDamper.Pace.UNCLEAR;
   }
 
   /** Whether a majority work and keep up without it. */

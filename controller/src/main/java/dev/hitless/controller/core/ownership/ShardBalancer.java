@@ -7,6 +7,7 @@ import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.health.ClusterHealth;
+import dev.hitless.controller.core.health.Share;
 import dev.hitless.controller.core.health.Symptom;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ownership;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -194,7 +196,8 @@ public final class ShardBalancer {
         new ShardPlacement(
             ownership.shardCount() > 0
                 ? ownership.owners()
-                : Collections.nCopies(coreSettings.shardCount(), self));
+                : Collections.nCopies(coreSettings.shardCount(), self),
+            id -> verdict().of(id).share().weight());
     if (!replica.hasJoined()) {
       // If a later start under this name has joined, this process is the one that should be gone.
       if (joinedMs.isPresent() && (joined.containsKey(self) || !members.contains(self))) {
@@ -259,9 +262,28 @@ public final class ShardBalancer {
       }
     }
     if (out.nowMs() >= nextStepMs) {
-      placement.spread(
-          willing.stream().filter(id -> verdict.of(id).warm()).toList(),
-          replica.ledger().tenants().isEmpty() ? Integer.MAX_VALUE : FIRST_SHARDS);
+      spread(placement, willing);
+    }
+  }
+
+  /** One that has more than it can carry may never keep up for long enough to count as warm. */
+  private void spread(ShardPlacement placement, List<ControllerId> willing) {
+    ClusterHealth verdict = verdict();
+    List<ControllerId> before = List.copyOf(placement.owners());
+    Predicate<ControllerId> isWarm = id -> verdict.of(id).warm();
+    Predicate<ControllerId> isSlow = id -> verdict.of(id).share() != Share.WHOLE;
+    placement.spread(
+        willing.stream().filter(isWarm.or(isSlow)).toList(),
+        willing.stream().filter(isWarm).toList(),
+        replica.ledger().tenants().isEmpty() ? Integer.MAX_VALUE : FIRST_SHARDS);
+    for (ControllerId id : willing) {
+      int kept = Collections.frequency(placement.owners(), id);
+      if (isSlow.test(id) && kept < Collections.frequency(before, id)) {
+        out.emit(
+            new Effect.Moving(
+                "%s has been slower than the others, and keeps %d shards (%s)"
+                    .formatted(id, kept, verdict.figuresOf(id))));
+      }
     }
   }
 

@@ -6,39 +6,50 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 
-/** Works out the next list of owners, moving as few shards as it can. */
+/**
+ * Works out the next list of owners, moving as few shards as it can. Each controller's load is
+ * measured against its weight.
+ */
 final class ShardPlacement {
   private final List<ControllerId> owners;
+  private final ToIntFunction<ControllerId> weights;
 
-  ShardPlacement(List<ControllerId> owners) {
+  ShardPlacement(List<ControllerId> owners, ToIntFunction<ControllerId> weights) {
     this.owners = new ArrayList<>(owners);
+    this.weights = weights;
   }
 
   List<ControllerId> owners() {
     return owners;
   }
 
-  /** Gives each shard of those owners to the candidate that has the fewest. */
+  /** Gives each shard of those owners to the candidate that it burdens least. */
   ShardPlacement evacuate(Predicate<ControllerId> leaving, List<ControllerId> candidates) {
     for (int shard = 0; shard < owners.size() && !candidates.isEmpty(); shard++) {
       if (leaving.test(owners.get(shard))) {
-        owners.set(shard, Collections.min(candidates, byLoad()));
+        owners.set(shard, Collections.min(candidates, byBurdenWith(1)));
       }
     }
     return this;
   }
 
-  /** Evens the shards out among these controllers, until one that had none has that many. */
-  ShardPlacement spread(List<ControllerId> among, int firstShare) {
-    List<ControllerId> cold = among.stream().filter(id -> load(id) == 0).toList();
-    while (among.size() > 1) {
-      ControllerId most = Collections.max(among, byLoad());
-      ControllerId fewest = Collections.min(among, byLoad());
-      if (load(most) - load(fewest) <= 1 || (cold.contains(fewest) && load(fewest) >= firstShare)) {
+  /**
+   * Evens the shards out, until a taker that had none has that many.
+   *
+   * @param givers include the takers
+   */
+  ShardPlacement spread(List<ControllerId> givers, List<ControllerId> takers, int firstShare) {
+    List<ControllerId> cold = takers.stream().filter(id -> load(id) == 0).toList();
+    while (!takers.isEmpty()) {
+      ControllerId most = Collections.max(givers, byBurdenWith(0));
+      ControllerId least = Collections.min(takers, byBurdenWith(1));
+      if (burden(least, 1) >= burden(most, 0)
+          || (cold.contains(least) && load(least) >= firstShare)) {
         break;
       }
-      owners.set(shardFor(fewest, most, among), fewest);
+      owners.set(shardFor(least, most, givers), least);
     }
     return this;
   }
@@ -53,8 +64,12 @@ final class ShardPlacement {
     return owners.lastIndexOf(giver);
   }
 
-  private Comparator<ControllerId> byLoad() {
-    return Comparator.comparingInt(this::load);
+  private Comparator<ControllerId> byBurdenWith(int more) {
+    return Comparator.comparingDouble(id -> burden(id, more));
+  }
+
+  private double burden(ControllerId id, int more) {
+    return (double) (load(id) + more) / weights.applyAsInt(id);
   }
 
   private int load(ControllerId id) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.controller.core.health.ClusterHealth;
 import dev.hitless.controller.core.health.Fitness;
 import dev.hitless.controller.core.health.MemberHealth;
+import dev.hitless.controller.core.health.Share;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.wire.peer.Heartbeat;
 import java.util.List;
@@ -62,6 +63,7 @@ class RelayOffersTest {
         Fitness.FIT,
         Fitness.FIT,
         true,
-        true);
+        true,
+        Share.WHOLE);
   }
 }

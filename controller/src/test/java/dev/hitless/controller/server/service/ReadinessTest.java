@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import dev.hitless.controller.core.health.ClusterHealth;
 import dev.hitless.controller.core.health.Fitness;
 import dev.hitless.controller.core.health.MemberHealth;
+import dev.hitless.controller.core.health.Share;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.wire.peer.Heartbeat;
 import java.time.Duration;
@@ -46,7 +47,8 @@ class ReadinessTest {
             Fitness.FIT,
             Fitness.FIT,
             true,
-            true);
+            true,
+            Share.WHOLE);
     var readiness =
         new Readiness(
             SELF,

@@ -1,0 +1,88 @@
+package dev.hitless.controller.core.health;
+
+/**
+ * Follows one controller's pace through time, so that its {@link Share} is what it can carry. Every
+ * change costs an epoch, so each needs seconds of evidence, and a relapse doubles the wait for the
+ * next rise. See journal/decisions/shares-follow-the-pace.md.
+ */
+final class ShareDamper {
+  /** How its rounds of writes compare with the others'. */
+  enum Pace {
+    /** As quick as theirs, or it has too little work to tell. */
+    EVEN,
+    UNCLEAR,
+    SLOW
+  }
+
+  private static final long SLOW_FOR_MS = 10_000;
+
+  /** Long enough for {@link Symptom#SLOW_ROUNDS} to show again. */
+  private static final long FIRST_TRIAL_MS = 5_000;
+
+  private static final int MAX_DOUBLINGS = 7;
+
+  /** One that was only slower has had no probation, so its first trial is that much longer. */
+  private static final int DOUBLINGS_WITHOUT_PROBATION = 2;
+
+  private static final long RELAPSE_WITHIN_MS = 120_000;
+
+  /** A moment that speaks against a change undoes this many that spoke for it. */
+  private static final int DOUBT_FACTOR = 3;
+
+  private Share share = Share.WHOLE;
+  private long slowMs;
+  private long evenMs;
+  private long observedMs;
+  private long roseMs = Long.MIN_VALUE / 2;
+  private boolean hasRisen;
+  private int doublings;
+
+  Share share() {
+    return share;
+  }
+
+  /**
+   * @param wasRelieved it has lost all its shards for slowness, or is on probation for that
+   */
+  void observe(Pace pace, boolean wasRelieved, long nowMs) {
+    long passedMs = nowMs - observedMs;
+    observedMs = nowMs;
+    slowMs = counted(slowMs, pace == Pace.SLOW, passedMs);
+    evenMs = counted(evenMs, pace == Pace.EVEN, passedMs);
+    if (wasRelieved) {
+      lower(Share.FEW, 0, nowMs);
+    } else if (slowMs >= SLOW_FOR_MS) {
+      lower(share.smaller(), DOUBLINGS_WITHOUT_PROBATION, nowMs);
+    } else if (share != Share.WHOLE && evenMs >= FIRST_TRIAL_MS << doublings) {
+      share = share.larger();
+      roseMs = nowMs;
+      hasRisen = true;
+      evenMs = 0;
+    }
+  }
+
+  private static long counted(long soFarMs, boolean holds, long passedMs) {
+    return holds ? soFarMs + passedMs : Math.max(0, soFarMs - DOUBT_FACTOR * passedMs);
+  }
+
+  private void lower(Share to, int leastDoublings, long nowMs) {
+    if (share == Share.WHOLE && nowMs - roseMs >= RELAPSE_WITHIN_MS) {
+      doublings = 0;
+    } else if (hasRisen) {
+      doublings++;
+    }
+    doublings = Math.clamp(doublings, leastDoublings, MAX_DOUBLINGS);
+    hasRisen = false;
+    share = to;
+    slowMs = 0;
+    evenMs = 0;
+  }
+
+  /** What it could carry before a restart says nothing of the new process. */
+  void forget(long nowMs) {
+    share = Share.WHOLE;
+    slowMs = 0;
+    observedMs = nowMs;
+    roseMs = Long.MIN_VALUE / 2;
+  }
+}
