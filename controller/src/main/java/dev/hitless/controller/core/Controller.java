@@ -19,6 +19,7 @@ import dev.hitless.controller.core.health.CoreProgress;
 import dev.hitless.controller.core.identity.AgentIdentityCheck;
 import dev.hitless.controller.core.isolation.Isolator;
 import dev.hitless.controller.core.links.LinkStates;
+import dev.hitless.controller.core.links.UnusableLinks;
 import dev.hitless.controller.core.ownership.ClockExchange;
 import dev.hitless.controller.core.ownership.LedgerClockTicker;
 import dev.hitless.controller.core.ownership.ShardBalancer;
@@ -303,7 +304,7 @@ public final class Controller {
       case CALL -> {
         var caller = new ReplyAddress(from, message.getIncarnation(), id);
         if (replica.clocks().canDate(caller, message.getCall())) {
-          rollouts.take(caller, links().noteIn(message.getCall()));
+          rollouts.take(caller, message.getCall());
         }
       }
       case ANSWER -> {
@@ -450,10 +451,11 @@ public final class Controller {
   }
 
   public DrainView drainView() {
+    UnusableLinks unusable = links().unusable();
     return DrainView.of(
         ledger(),
         underlay.deadLinks(),
-        Sets.union(links().down().keySet(), links().awaitingAgents().keySet()));
+        Sets.union(unusable.down().keySet(), unusable.awaitingAgents().keySet()));
   }
 
   public LinkStates links() {

@@ -9,6 +9,8 @@ import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
+import dev.hitless.wire.agent.Cabling;
+import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
@@ -16,13 +18,15 @@ import dev.hitless.wire.peer.Compile;
 import dev.hitless.wire.peer.Stage;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * One controller's processor time for edits of machines, with no network, disk or real agent.
- * Arguments: the number of leaves, and that of groups.
+ * Arguments: the numbers of leaves, groups and spines, and of further leaves that are dark.
  */
 final class EditBenchmark {
   private static final int CALLERS = 20;
@@ -34,20 +38,32 @@ final class EditBenchmark {
   private int tenant;
   private int requests;
 
-  private EditBenchmark(int leaves, int groups) {
+  private EditBenchmark(int leaves, int groups, int spines, int dark) {
     this.leaves = leaves;
     this.groups = groups;
-    var spine = new SwitchId("spine");
-    var fabric = new Fabric.Builder().add(spine, 100_000, false);
-    for (int leaf = 0; leaf < leaves; leaf++) {
-      var id = new SwitchId("leaf-" + leaf);
-      fabric.add(id, 200_000, false).link(new Port(id, 49), new Port(spine, 1 + leaf), false);
+    var fabric = new Fabric.Builder();
+    IntStream.range(0, spines).forEach(spine -> fabric.add(spine(spine), 100_000, false));
+    for (int leaf = 0; leaf < leaves + dark; leaf++) {
+      fabric.add(leaf(leaf), 200_000, false);
+      for (int spine = 0; spine < spines; spine++) {
+        fabric.link(new Port(leaf(leaf), 49 + spine), new Port(spine(spine), 1 + leaf), false);
+      }
     }
     Fabric built = fabric.build();
     bench = new Bench(_ -> new MemoryStore(), built, 1);
     for (Fabric.Switch each : built.switches()) {
       each.links().keySet().forEach(port -> bench.agent(each.id()).linkDelaysMs.put(port, 1L));
       bench.connect(each.id());
+    }
+    bench.run(3_000);
+    var cabling = Cabling.newBuilder().setAnswered(true);
+    for (int leaf = leaves; leaf < leaves + dark; leaf++) {
+      bench.disconnect(leaf(leaf));
+      cabling.addNoCarrier(1 + leaf);
+    }
+    Report report = Report.newBuilder().setCabling(cabling).build();
+    for (int spine = 0; spine < spines; spine++) {
+      bench.tellAll(new Event.AgentSaid(bench.streamsOf(spine(spine)).getLast(), report));
     }
     bench.run(3_000);
     bench.meter =
@@ -63,9 +79,17 @@ final class EditBenchmark {
         };
   }
 
+  private static SwitchId leaf(int number) {
+    return new SwitchId("leaf-" + number);
+  }
+
+  private static SwitchId spine(int number) {
+    return new SwitchId("spine-" + number);
+  }
+
   public static void main(String[] arguments) {
-    var benchmark =
-        new EditBenchmark(Integer.parseInt(arguments[0]), Integer.parseInt(arguments[1]));
+    int[] numbers = Arrays.stream(arguments).mapToInt(Integer::parseInt).toArray();
+    var benchmark = new EditBenchmark(numbers[0], numbers[1], numbers[2], numbers[3]);
     for (int round = 0; round < 3; round++) {
       benchmark.create(0);
       benchmark.boot(0, 1_000, CALLERS, "%d callers add 1,000".formatted(CALLERS));

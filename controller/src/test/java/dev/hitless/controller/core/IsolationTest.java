@@ -16,8 +16,6 @@ import dev.hitless.wire.agent.LinkFinding;
 import dev.hitless.wire.ledger.Isolation;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Answer;
-import dev.hitless.wire.peer.Call;
-import dev.hitless.wire.peer.Compile;
 import dev.hitless.wire.peer.Stage;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -511,10 +509,8 @@ class IsolationTest extends IsolatingEast {
   @Test
   void filesAreCompiledAroundAnIsolatedSwitchWhoseLinksAnswer() {
     administer(SPINE, Isolation.Stage.LEAVING);
-    Call file = Call.newBuilder().setCompile(Compile.getDefaultInstance()).build();
 
-    assertThat(bench.controllers.lastEntry().getValue().links().noteIn(file).getDeadLinksList())
-        .hasSize(2);
+    assertThat(bench.controllers.lastEntry().getValue().links().unusable().avoided()).hasSize(2);
   }
 
   @Test

@@ -8,8 +8,6 @@ import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Cabling;
 import dev.hitless.wire.agent.Report;
-import dev.hitless.wire.peer.Call;
-import dev.hitless.wire.peer.Compile;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,8 +34,7 @@ class ManyFaultyLinksTest {
     leaves.forEach(id -> bench.tellAll(new Event.AgentSaid(bench.streamsOf(id).getLast(), dead)));
     bench.run(2);
 
-    Call file = Call.newBuilder().setCompile(Compile.getDefaultInstance()).build();
-    assertThat(bench.controllers.lastEntry().getValue().links().noteIn(file).getDeadLinksCount())
-        .isEqualTo(leaves.size());
+    assertThat(bench.controllers.lastEntry().getValue().links().unusable().avoided())
+        .hasSameSizeAs(leaves);
   }
 }

@@ -5,10 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.controller.core.links.LinkSnapshot;
 import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.Port;
-import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.wire.api.LinkStatus;
-import dev.hitless.wire.peer.Call;
-import dev.hitless.wire.peer.Compile;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,10 +31,7 @@ class ReturnBesideAMuteNeighbourTest extends IsolatingEast {
 
   @Test
   void filesAreCompiledAroundThatLink() {
-    Call file = Call.newBuilder().setCompile(Compile.getDefaultInstance()).build();
-    assertThat(controller().links().noteIn(file).getDeadLinksList())
-        .map(FabricSpecs::port)
-        .containsExactly(CLOSED);
+    assertThat(controller().links().unusable().avoided()).containsExactly(CLOSED);
   }
 
   @Test

@@ -6,7 +6,9 @@ import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -28,14 +30,23 @@ final class LinkGraph {
    */
   @SuppressWarnings("ArrayRecordComponent")
   record Node(
-      Fabric.Switch spec, Supplier<List<Link>> lazyLinks, int[] peers, boolean hasDrainingLink) {
+      int number,
+      Fabric.Switch spec,
+      Supplier<List<Link>> lazyLinks,
+      int[] peers,
+      boolean hasDrainingLink) {
     List<Link> links() {
       return lazyLinks.get();
     }
   }
 
+  private record Beside(Set<Port> links, BitSet switches) {}
+
   private final Fabric fabric;
   private final List<Node> nodes;
+
+  /** And around the same dead links. */
+  private volatile Beside lastBeside = new Beside(Set.of(), new BitSet());
 
   private LinkGraph(Fabric fabric) {
     this.fabric = fabric;
@@ -55,6 +66,7 @@ final class LinkGraph {
   private Node nodeOf(Fabric.Switch spec) {
     int number = numberOf(spec.id());
     return new Node(
+        number,
         spec,
         Suppliers.memoize(() -> linksOf(spec)),
         fabric.adjacency().peersAt(number),
@@ -70,6 +82,27 @@ final class LinkGraph {
               links.add(new Link(new Hop(out, end.peer()), out.toString(), end.draining()));
             });
     return links;
+  }
+
+  /** The numbers of the switches at both ends of those links. Neither set may be changed. */
+  @SuppressWarnings("ReferenceEquality")
+  BitSet switchesBeside(Set<Port> links) {
+    Beside known = lastBeside;
+    if (known.links() == links) {
+      return known.switches();
+    }
+    var switches = new BitSet();
+    for (Port end : links) {
+      if (fabric.find(end.switchId()).map(on -> on.links().get(end.number())).orElse(null)
+          instanceof Fabric.LinkEnd link) {
+        switches.set(numberOf(end.switchId()));
+        switches.set(numberOf(link.peer().switchId()));
+      }
+    }
+    if (!links.isEmpty()) {
+      lastBeside = new Beside(links, switches);
+    }
+    return switches;
   }
 
   int numberOf(SwitchId id) {

@@ -10,7 +10,7 @@ import java.util.Set;
 /**
  * What a tenant's paths may use, of the switches and links that drain or are down.
  *
- * @param deadLinks each by either end
+ * @param deadLinks each by either end. The set must never change
  * @param routed paths may stay on what this policy sends over, though it drains
  * @param takenPorts those that no interface may be given, since others have them
  */

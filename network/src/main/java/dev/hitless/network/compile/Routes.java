@@ -38,7 +38,7 @@ final class Routes {
   private final PathLimits limits;
   private final boolean usesUnderlay;
   private final BiPredicate<SwitchId, SwitchId> mayJoin;
-  private final BitSet besideDeadLink = new BitSet();
+  private final BitSet besideDeadLink;
   private final BitSet avoided = new BitSet();
   private final BitSet crossable = new BitSet();
   private final Map<SwitchId, Tree> trees = new HashMap<>();
@@ -132,16 +132,7 @@ final class Routes {
     graph = LinkGraph.of(fabric);
     this.limits = limits;
     this.usesUnderlay = usesUnderlay;
-    for (Port end : limits.deadLinks()) {
-      fabric
-          .find(end.switchId())
-          .map(on -> on.links().get(end.number()))
-          .ifPresent(
-              link -> {
-                besideDeadLink.set(graph.numberOf(end.switchId()));
-                besideDeadLink.set(graph.numberOf(link.peer().switchId()));
-              });
-    }
+    besideDeadLink = graph.switchesBeside(limits.deadLinks());
     toAvoid.forEach(id -> avoided.set(graph.numberOf(id)));
     for (int number = 0; number < graph.nodes().size(); number++) {
       Fabric.Switch each = graph.nodes().get(number).spec();
@@ -155,7 +146,8 @@ final class Routes {
     int peer = node.peers()[index];
     if (avoided.get(peer)) {
       return UNREACHED;
-    } else if (!node.hasDrainingLink() && !besideDeadLink.get(peer)) {
+    } else if (!node.hasDrainingLink()
+        && !(besideDeadLink.get(peer) && besideDeadLink.get(node.number()))) {
       return 1;
     }
     LinkGraph.Link link = node.links().get(index);

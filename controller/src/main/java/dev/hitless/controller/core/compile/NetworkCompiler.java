@@ -75,14 +75,15 @@ public final class NetworkCompiler {
     return call.getCompile().getOnlyEndpoints() && call.getConfirmWithinMs() == 0;
   }
 
-  public static Compiled compile(Call call, int level, TenantFiles files) {
+  /** Its paths go around the {@code dead} links, each of which is given by either end. */
+  public static Compiled compile(Call call, int level, TenantFiles files, Set<Port> dead) {
     return call.getCompile().getEdit().isEmpty()
         ? refusing(
             "To apply the file all the same, " + OVERWRITE,
-            () -> Leeway.compile(call, files, () -> file(call, level, files)))
+            () -> Leeway.compile(call, files, () -> file(call, level, files, dead)))
         : refusing(
             "Undo those changes, or apply the file with --overwrite, and then edit it",
-            () -> Leeway.compile(call, files, () -> edit(call, level, files)));
+            () -> Leeway.compile(call, files, () -> edit(call, level, files, dead)));
   }
 
   /** Turns whatever goes wrong into a refusal. The advice is for what would be overwritten. */
@@ -104,7 +105,7 @@ public final class NetworkCompiler {
     }
   }
 
-  private static Compiled file(Call call, int level, TenantFiles files) {
+  private static Compiled file(Call call, int level, TenantFiles files, Set<Port> dead) {
     Compile how = call.getCompile();
     TenantState state = files.state();
     if (how.getAgain() && state.file().isEmpty()) {
@@ -131,7 +132,6 @@ public final class NetworkCompiler {
     }
     text = kept.text();
     kept.warning(files.tenant().value()).ifPresent(provenance::addWarnings);
-    Set<Port> dead = deadLinksOf(call);
     PathLimits limits =
         (how.getAgain() ? PathLimits.strict(dead) : PathLimits.lenient(dead, state.policy()))
             .without(takenPortsOf(call));
@@ -184,7 +184,7 @@ public final class NetworkCompiler {
         : KeptEdits.inFile(name, text, state.file());
   }
 
-  private static Compiled edit(Call call, int level, TenantFiles files) {
+  private static Compiled edit(Call call, int level, TenantFiles files, Set<Port> dead) {
     FileEdit edit = FileEdit.parse(call.getCompile().getEdit());
     EditableFile file =
         files
@@ -205,7 +205,7 @@ public final class NetworkCompiler {
             file,
             edit,
             files.fabric(),
-            PathLimits.lenient(deadLinksOf(call), files.policy()).without(takenPortsOf(call)),
+            PathLimits.lenient(dead, files.policy()).without(takenPortsOf(call)),
             files.policy(),
             isCompiled,
             () -> others.map(OtherChanges::without).orElseGet(files::state));
@@ -243,8 +243,12 @@ public final class NetworkCompiler {
     return call.getTakenPortsList().stream().map(FabricSpecs::port).collect(Collectors.toSet());
   }
 
-  static Set<Port> deadLinksOf(Call call) {
-    return call.getDeadLinksList().stream().map(FabricSpecs::port).collect(Collectors.toSet());
+  /** If not, it doesn't matter to that call which links are down. */
+  public static boolean mayChoosePaths(Call call) {
+    return call.hasCompile()
+        || call.hasRollbackTo()
+        || call.getReroutedVersion() != 0
+        || mayClaimFile(call);
   }
 
   /** Whether it is a change in JSON whose source may be a network file. */
@@ -258,7 +262,8 @@ public final class NetworkCompiler {
    * Such a change would pass for compiled, and the next file would undo it. So it keeps that source
    * only if it is.
    */
-  public static Provenance withTrueSource(Call call, Policy result, int level, TenantFiles files) {
+  public static Provenance withTrueSource(
+      Call call, Policy result, int level, TenantFiles files, Set<Port> dead) {
     Provenance.Builder claimed = call.getProvenance().toBuilder();
     String source = claimed.getSource();
     boolean notesFiles = Feature.FILE_EDITS.isOnAt(level);
@@ -279,7 +284,7 @@ public final class NetworkCompiler {
                   KeptEdits.inCopy("the source", source, state.file()).text())
               : List.of(source);
       for (String text : texts.stream().distinct().toList()) {
-        if (CompiledPolicies.comeFrom(text, result, state, files.fabric(), deadLinksOf(call))) {
+        if (CompiledPolicies.comeFrom(text, result, state, files.fabric(), dead)) {
           return (notesFiles ? TenantFiles.storing(text, claimed) : claimed).build();
         }
       }

@@ -17,6 +17,7 @@ import dev.hitless.network.source.NetworkException;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Port;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.Feature;
 import dev.hitless.wire.ledger.Provenance;
@@ -29,13 +30,16 @@ public final class RollbackCompiler {
   private final Call call;
   private final int level;
   private final TenantFiles files;
+  private final Set<Port> deadLinks;
   private final TenantState then;
   private final Set<String> edited;
 
-  private RollbackCompiler(Call call, int level, TenantFiles files, Version target) {
+  private RollbackCompiler(
+      Call call, int level, TenantFiles files, Set<Port> deadLinks, Version target) {
     this.call = call;
     this.level = level;
     this.files = files;
+    this.deadLinks = deadLinks;
     then = files.stateAt(target);
     edited = keptBy(call, target, files);
   }
@@ -44,7 +48,8 @@ public final class RollbackCompiler {
    * @param plain the return to exactly that version, or to its file on other paths
    * @throws Refused if that version can't take what edits have done to endpoints since
    */
-  public static Compiled compile(Call call, Compiled plain, int level, TenantFiles files) {
+  public static Compiled compile(
+      Call call, Compiled plain, int level, TenantFiles files, Set<Port> deadLinks) {
     var target =
         new Version(call.hasRollbackTo() ? call.getRollbackTo() : call.getReroutedVersion());
     if (!Feature.FILE_EDITS.isOnAt(level)
@@ -55,7 +60,7 @@ public final class RollbackCompiler {
         isAutomatic(call) ? "" : "To go back all the same, " + NetworkCompiler.OVERWRITE,
         () ->
             Effort.onStoredFiles(
-                () -> new RollbackCompiler(call, level, files, target).compile(plain)));
+                () -> new RollbackCompiler(call, level, files, deadLinks, target).compile(plain)));
   }
 
   private static boolean isAutomatic(Call call) {
@@ -155,7 +160,7 @@ public final class RollbackCompiler {
       Network network =
           NetworkReader.readStored(nameOfVersion(), kept.text()).among(files.fabric());
       var limits =
-          PathLimits.lenient(NetworkCompiler.deadLinksOf(call), present.policy())
+          PathLimits.lenient(deadLinks, present.policy())
               .without(CompiledPolicies.portsPassedOverBy(then.policy()));
       // An automatic rollback brings back what draining would have let stay.
       Fabric fabric = isAutomatic(call) ? files.fabric().undrained() : files.fabric();

@@ -1,7 +1,9 @@
 package dev.hitless.controller.core.links;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import dev.hitless.controller.core.cluster.LedgerReplica;
-import dev.hitless.controller.core.compile.NetworkCompiler;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.ledger.state.Ledger;
@@ -11,7 +13,6 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.LinkFaults;
 import dev.hitless.wire.agent.Cabling;
 import dev.hitless.wire.api.LinkStatus.State;
-import dev.hitless.wire.peer.Call;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -22,7 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** The faults that each connected agent has last reported of its links. */
 public final class LinkStates {
@@ -57,6 +58,16 @@ public final class LinkStates {
 
   private final Set<Port> justFailed = new HashSet<>();
 
+  private SortedMap<Port, State> lastDown = Collections.emptySortedMap();
+  private Fabric downIn = Fabric.EMPTY;
+  private long downChanges;
+
+  /** Null once an agent has come or gone. */
+  private @Nullable UnusableLinks unusable;
+
+  private @Nullable Ledger unusableIn;
+  private long unusableRevision;
+
   private long changes;
   private long loggedChanges;
   private long nextLogMs;
@@ -73,7 +84,7 @@ public final class LinkStates {
   }
 
   public void onReport(SwitchId id, Cabling cabling) {
-    heard.add(id);
+    unusable = heard.add(id) ? null : unusable;
     changes +=
         (cabling.getWithholdsBfd() ? withholdingBfd.add(id) : withholdingBfd.remove(id)) ? 1 : 0;
     SortedMap<Integer, State> now = LinkFaults.in(cabling);
@@ -108,7 +119,7 @@ public final class LinkStates {
 
   /** The other end's agent goes on reporting the link. */
   public void onLost(SwitchId id) {
-    heard.remove(id);
+    unusable = heard.remove(id) ? null : unusable;
     evidence.onLost(id);
     openLinks.remove(id);
     changes += withholdingBfd.remove(id) ? 1 : 0;
@@ -122,9 +133,15 @@ public final class LinkStates {
     return changes;
   }
 
-  /** By {@linkplain #nameOf name}. It costs only as much as there are faults. */
+  /** By {@linkplain #nameOf name}. It is immutable, and the same until a fault comes or goes. */
+  @SuppressWarnings("ReferenceEquality")
   public SortedMap<Port, State> down() {
-    return byLink(faults);
+    if (downChanges != changes || downIn != replica.ledger().fabric()) {
+      downChanges = changes;
+      downIn = replica.ledger().fabric();
+      lastDown = Collections.unmodifiableSortedMap(byLink(faults));
+    }
+    return lastDown;
   }
 
   private SortedMap<Port, State> byLink(SortedMap<SwitchId, SortedMap<Integer, State>> bySwitch) {
@@ -150,25 +167,33 @@ public final class LinkStates {
         && downOnlyByBfd.getOrDefault(at, Set.of()).contains(port);
   }
 
-  /** Tells the compiler of a call's file which links are down. */
-  public Call noteIn(Call call) {
-    if (!(call.hasCompile() || NetworkCompiler.mayClaimFile(call))
-        || (faults.isEmpty()
-            && replica.ledger().isolations().all().isEmpty()
-            && replica.ledger().unready().isEmpty())) {
-      return call;
-    }
+  /** It is worked out again only after a link, an agent or the ledger's lists have changed. */
+  @SuppressWarnings("ReferenceEquality")
+  public UnusableLinks unusable() {
+    Ledger ledger = replica.ledger();
     SortedMap<Port, State> down = down();
-    if (faults.size() > MAX_SWITCHES_COMPILED_AROUND && !call.getCompile().getAgain()) {
-      down.values().removeIf(State.UNPROVEN::equals);
+    if (unusable == null
+        || unusable.down() != down
+        || unusableIn != ledger
+        || unusableRevision != ledger.adminRevision()) {
+      unusableIn = ledger;
+      unusableRevision = ledger.adminRevision();
+      unusable = unusableWith(down, ImmutableSet.copyOf(ledger.isolations().all().keySet()));
     }
-    var dead = new TreeSet<>(down.keySet());
-    replica.ledger().isolations().all().keySet().forEach(id -> dead.addAll(linksOf(id)));
-    dead.addAll(awaitingAgents().keySet());
-    Call.Builder noted = call.toBuilder();
-    dead.forEach(
-        end -> noted.addDeadLinksBuilder().setSwitch(end.switchId().value()).setPort(end.number()));
-    return noted.build();
+    return unusable;
+  }
+
+  private UnusableLinks unusableWith(SortedMap<Port, State> down, Set<SwitchId> isolated) {
+    SortedMap<Port, SwitchId> awaiting = findAwaitingAgents();
+    var closed = new ArrayList<>(awaiting.keySet());
+    isolated.forEach(id -> closed.addAll(linksOf(id)));
+    Set<Port> all = ImmutableSet.copyOf(Iterables.concat(down.keySet(), closed));
+    Set<Port> faulty = Maps.filterValues(down, state -> state != State.UNPROVEN).keySet();
+    Set<Port> avoided =
+        faults.size() > MAX_SWITCHES_COMPILED_AROUND
+            ? ImmutableSet.copyOf(Iterables.concat(faulty, closed))
+            : all;
+    return new UnusableLinks(down, awaiting, isolated, all, avoided);
   }
 
   /** By {@linkplain #nameOf name}. */
@@ -189,13 +214,16 @@ public final class LinkStates {
 
   public LinkSnapshot snapshot() {
     Fabric fabric = replica.ledger().fabric();
-    SortedMap<Port, State> down = down();
+    var down = new TreeMap<>(down());
     for (SwitchId id : heard) {
       closedByLedger(id)
           .forEach(
               (port, link) -> down.putIfAbsent(nameOf(new Port(id, port), link), State.DISTRUSTED));
     }
-    awaitingAgents().keySet().forEach(link -> down.putIfAbsent(link, State.AWAITS_AGENT));
+    unusable()
+        .awaitingAgents()
+        .keySet()
+        .forEach(link -> down.putIfAbsent(link, State.AWAITS_AGENT));
     return new LinkSnapshot(fabric, Set.copyOf(heard), down);
   }
 
@@ -204,7 +232,7 @@ public final class LinkStates {
    * switch. They answer, so the far agent takes them for up. One that has yet to confirm a closing
    * may have left its link open all along.
    */
-  public SortedMap<Port, SwitchId> awaitingAgents() {
+  private SortedMap<Port, SwitchId> findAwaitingAgents() {
     Ledger ledger = replica.ledger();
     var links = new TreeMap<Port, SwitchId>();
     for (SwitchId id : ledger.unready()) {
@@ -224,7 +252,7 @@ public final class LinkStates {
                 });
       }
     }
-    return links;
+    return Collections.unmodifiableSortedMap(links);
   }
 
   /** As its hello shows them, or a survey that it has taken. */
@@ -258,7 +286,7 @@ public final class LinkStates {
           "%d more links are down. See: hitless link list --down"
               .formatted(dead.size() - MAX_ALARMS));
     }
-    awaitingAgents().values().stream()
+    findAwaitingAgents().values().stream()
         .distinct()
         .filter(id -> evidence.silentForMs(id) >= AGENT_RESTART_MS)
         .limit(MAX_ALARMS)

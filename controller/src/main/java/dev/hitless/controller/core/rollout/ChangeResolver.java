@@ -1,16 +1,18 @@
 package dev.hitless.controller.core.rollout;
 
+import com.google.common.collect.Sets;
 import dev.hitless.controller.core.cluster.LedgerReplica;
+import dev.hitless.controller.core.compile.NetworkCompiler;
 import dev.hitless.controller.core.compile.ParsedFiles;
 import dev.hitless.controller.core.compile.TenantFiles;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.links.LinkStates;
+import dev.hitless.controller.core.links.UnusableLinks;
 import dev.hitless.controller.core.queue.CallMemoryPool;
 import dev.hitless.controller.core.work.JobScheduler;
 import dev.hitless.ledger.state.Archive;
-import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.network.source.Effort;
@@ -42,6 +44,7 @@ final class ChangeResolver {
   private final LedgerReplica replica;
   private final JobScheduler jobScheduler;
   private final Outbox out;
+  private final Supplier<UnusableLinks> links;
   private Call call;
 
   /**
@@ -62,6 +65,7 @@ final class ChangeResolver {
   /** {@code followers} gives those of the requests that may share its wave, in order. */
   ChangeResolver(
       LedgerReplica replica,
+      LinkStates linkStates,
       JobScheduler jobScheduler,
       Outbox out,
       CoreSettings coreSettings,
@@ -74,6 +78,7 @@ final class ChangeResolver {
     this.jobScheduler = jobScheduler;
     this.out = out;
     this.call = call;
+    links = NetworkCompiler.mayChoosePaths(call) ? linkStates::unusable : () -> UnusableLinks.NONE;
     wide = call.hasCompile() || call.getChange().getEditsCount() > coreSettings.window() / 4;
     this.isWanted = isWanted;
     this.onNews = onNews;
@@ -116,7 +121,8 @@ final class ChangeResolver {
         base,
         replica.ledger().versionAfter(base.version()),
         replica.ledger().fabric(),
-        replica.ledger().ownership().level());
+        replica.ledger().ownership().level(),
+        links.get());
   }
 
   private void draftOnWorker(
@@ -167,26 +173,18 @@ final class ChangeResolver {
   }
 
   /**
-   * Whether that draft of a file has rules on a switch that has been isolated since the call came.
-   * It is then dropped, and the next one goes around that switch if it can.
+   * Whether that draft of a file has rules on a switch that has been isolated since it was made. It
+   * is then dropped, and the next one goes around that switch if it can.
    */
   boolean dropsForIsolations(ResolvedChange.Edits edits) {
     if (!call.hasCompile() || Rollback.isReserved(call.getRequestId())) {
       return false;
     }
-    Ledger ledger = replica.ledger();
-    List<PortSpec> dead =
-        ledger.isolations().all().keySet().stream()
-            .filter(id -> edits.result().sliceOn(id).ruleCount() > 0)
-            .flatMap(id -> LinkStates.linksOf(ledger.fabric().require(id)).stream())
-            .map(ChangeResolver::specOf)
-            .filter(link -> !call.getDeadLinksList().contains(link))
-            .toList();
-    if (!dead.isEmpty()) {
-      call = call.toBuilder().addAllDeadLinks(dead).build();
-      draft = null;
-    }
-    return !dead.isEmpty();
+    boolean isOvertaken =
+        Sets.difference(links.get().isolated(), edits.basis().links().isolated()).stream()
+            .anyMatch(id -> edits.result().sliceOn(id).ruleCount() > 0);
+    draft = isOvertaken ? null : draft;
+    return isOvertaken;
   }
 
   /** What that draft adds to its tenant. It is anything until a limit has made that matter. */

@@ -7,6 +7,7 @@ import dev.hitless.controller.core.event.CallAnswers;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.event.Outbox;
+import dev.hitless.controller.core.links.LinkStates;
 import dev.hitless.controller.core.queue.CallMemoryPool;
 import dev.hitless.controller.core.switches.AgentSessions;
 import dev.hitless.controller.core.work.JobScheduler;
@@ -41,6 +42,7 @@ final class DryRuns {
           "this change was not checked by its deadline. Give it a longer timeoutMs");
 
   private final LedgerReplica replica;
+  private final LinkStates linkStates;
   private final PeerMessenger peerMessenger;
   private final JobScheduler jobScheduler;
   private final Outbox out;
@@ -57,6 +59,7 @@ final class DryRuns {
       Outbox out,
       CoreSettings coreSettings) {
     this.replica = replica;
+    linkStates = sessions.linkStates();
     this.peerMessenger = peerMessenger;
     this.jobScheduler = jobScheduler;
     this.out = out;
@@ -114,6 +117,7 @@ final class DryRuns {
       changeResolver =
           new ChangeResolver(
               replica,
+              linkStates,
               jobScheduler,
               out,
               coreSettings,

@@ -146,6 +146,7 @@ final class PendingCommits {
     var changeResolver =
         new ChangeResolver(
             replica,
+            sessions.linkStates(),
             jobScheduler,
             out,
             coreSettings,

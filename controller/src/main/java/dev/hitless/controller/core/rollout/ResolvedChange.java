@@ -6,6 +6,7 @@ import dev.hitless.controller.core.compile.NetworkCompiler.Compiled;
 import dev.hitless.controller.core.compile.ParsedFiles;
 import dev.hitless.controller.core.compile.RollbackCompiler;
 import dev.hitless.controller.core.compile.TenantFiles;
+import dev.hitless.controller.core.links.UnusableLinks;
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Blocker;
 import dev.hitless.ledger.state.Ledger;
@@ -17,6 +18,7 @@ import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Port;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Validation;
@@ -62,8 +64,17 @@ sealed interface ResolvedChange {
    * What a draft was worked out against.
    *
    * @param next the version that it would make
+   * @param links those that its paths go around. One that fails later doesn't outdate it
    */
-  record Basis(Policy policy, Version next, Fabric fabric, int level) {}
+  record Basis(Policy policy, Version next, Fabric fabric, int level, UnusableLinks links) {
+    /** An automatic rollback has room only for the paths that were foreseen, so it avoids none. */
+    Set<Port> linksAvoidedBy(Call call) {
+      if (Rollback.isReserved(call.getRequestId())) {
+        return Set.of();
+      }
+      return call.getCompile().getAgain() ? links.all() : links.avoided();
+    }
+  }
 
   Basis basis();
 
@@ -146,7 +157,9 @@ sealed interface ResolvedChange {
     }
 
     Edits on(Basis alike) {
-      return new Edits(alike, asked, provenance, difference, packed, result, examined, wayBack);
+      var kept =
+          new Basis(alike.policy(), alike.next(), alike.fabric(), alike.level(), basis.links());
+      return new Edits(kept, asked, provenance, difference, packed, result, examined, wayBack);
     }
 
     Edits with(WayBack way) {
@@ -156,7 +169,8 @@ sealed interface ResolvedChange {
 
     /** For a change on top of it. */
     Basis basisOfNext() {
-      return new Basis(result, result.version().plus(1), basis.fabric(), basis.level());
+      return new Basis(
+          result, result.version().plus(1), basis.fabric(), basis.level(), basis.links());
     }
 
     /** What its entries take in its step. */
@@ -309,9 +323,10 @@ sealed interface ResolvedChange {
       Call call, Basis basis, Tenant tenant, Archive archive, TenantFiles files) {
     try {
       Provenance provenance = call.getProvenance();
+      Set<Port> dead = basis.linksAvoidedBy(call);
       Change asked;
       if (call.hasCompile()) {
-        Compiled compiled = NetworkCompiler.compile(call, basis.level(), files);
+        Compiled compiled = NetworkCompiler.compile(call, basis.level(), files, dead);
         asked = compiled.change();
         provenance = compiled.provenance();
       } else if (call.hasRollbackTo()) {
@@ -328,7 +343,8 @@ sealed interface ResolvedChange {
       }
       if (call.hasRollbackTo() || call.getReroutedVersion() != 0) {
         Compiled compiled =
-            RollbackCompiler.compile(call, new Compiled(asked, provenance), basis.level(), files);
+            RollbackCompiler.compile(
+                call, new Compiled(asked, provenance), basis.level(), files, dead);
         asked = compiled.change();
         provenance = compiled.provenance();
       }
@@ -351,7 +367,7 @@ sealed interface ResolvedChange {
       PackedChange packed = pack(difference, call, provenance, basis.level());
       Policy result = basis.policy().after(difference, basis.next());
       if (isAsSent && NetworkCompiler.mayClaimFile(call)) {
-        provenance = NetworkCompiler.withTrueSource(call, result, basis.level(), files);
+        provenance = NetworkCompiler.withTrueSource(call, result, basis.level(), files, dead);
       }
 
       // A slice remembers its flow entries and their size, so the deciding thread needn't make

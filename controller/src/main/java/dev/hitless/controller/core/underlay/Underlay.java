@@ -17,7 +17,6 @@ import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.LinkFaults;
-import dev.hitless.wire.api.LinkStatus;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Isolation;
 import dev.hitless.wire.ledger.LedgerRecord;
@@ -27,8 +26,8 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -178,7 +177,7 @@ public final class Underlay {
   }
 
   private Set<Port> stalledLinks() {
-    SortedMap<Port, LinkStatus.State> stalled = sessions.linkStates().down();
+    var stalled = new TreeMap<>(sessions.linkStates().down());
     stalled.values().removeIf(state -> !LinkFaults.mayBeAStall(state));
     stalled.keySet().removeIf(this::isLongDown);
     return stalled.keySet();
