@@ -86,22 +86,33 @@ If no attachment admitted it, the tracker's verdict is cleared, and the rules se
 
 Four tests of `IcmpErrorsTest` failed without it: for either side, in IPv6, and in fragments.
 
+## Gateways
+
+**A gateway's attachment admits the machines within its prefix too,** since only the rules leave those out. So a host behind `0.0.0.0/0` still forged an error about a connection between two of the tenant's machines, under a rule that names the gateway. A model that had not written the fix found that with Linux hosts.
+And a side of over 256 prefixes kept the rule of level 10, since its entries would multiply with the rule's ports.
+
+| option | outcome |
+|---|---|
+| Let the visit go on through the first stage of the rules | The stage's register holds the visit's mark, and a rule's verdict can't be brought back |
+| Keep the gateway's port in the connection's mark | A delivery doesn't know which end it serves, and connections from before the raise have no such mark |
+| One rule that drops for each machine | It shares no prefixes, so 3,000 machines take 6,000 entries |
+| **Twins of the port's lookup of sources, which match `connectionEnd`** | Chosen. The others were only worked out on paper |
+
+`ForgedErrors` gives each entry that stops a gateway from sending as an inner endpoint two twins, one for each side of a connection. Where a side has over 256 prefixes, every entry of that lookup gets a twin for that side, so an error has the groups of its connection's end, and the rule goes by its groups.
+The twins follow from the lookup alone, so an edit, and a removal that spares entries, keep them right.
+
+**The first version had no format level** (`7ec63f97c`), since it uses no new field. That was wrong, and it was taken back. An agent of 0.9.0 writes another flow for fragments beside those rules, a drain by 0.9.0 compiled the weaker form, and an edit before the raise gave only its own machine twins, after which the search for outdated policies passed the tenant over.
+
+From level 14, `RuleForm` takes the level to files, edits and rollbacks.
+
+- The first edit after the raise compiles the whole file, so a tenant has all its twins or none.
+- A policy without twins is outdated if its file compiles to some. That also recognises the older form of a side with over 256 prefixes, which no look at the rules alone can.
+- Three changes must do without new entries, and keep the older form of a tenant that has it: a removal on a full table, a removal beside a change in JSON, and an automatic rollback.
+
+**The tests** are `aGatewayCannotForgeAnErrorAboutAMachineWithinItsPrefix`, `norAboutAClientWithinIt` and `aRuleForHundredsOfOtherPrefixesLetsNoErrorPass` in `IcmpErrorsTest`, `ConnectionEndsTest`, and two in `TakingAwayTest` that cross the raise.
+
+**The cost** is two more entries on a gateway's switch for each prefix of endpoints within the gateway, if that switch has a tracked rule. A file that nearly filled that switch can be refused. The lab's workloads with groups can't be judged across the raise.
+
 ## What is left
 
-A side of over 256 prefixes keeps the rule of level 10, since its entries would multiply with the rule's ports, and a file that fits today could be refused. To go by the error's source there would lose the errors of honest routers, which hosts need to find a path's MTU.
-`aRuleForHundredsOfOtherPrefixesLetsNoErrorPass` is expected to fail.
-
-**A gateway's attachment admits the machines within its prefix too,** since only the rules leave those out. So a host behind `0.0.0.0/0` still forges an error about a connection between two of the tenant's machines, under a rule that names the gateway.
-A model that had not written the fix found that with Linux hosts, and `aGatewayCannotForgeAnErrorAboutAMachineWithinItsPrefix` is expected to fail. Its other 13 cases held, for `address`, for `addresses` and across a peering: honest errors of hosts and of far routers arrived, and neighbours forged none.
-Only the two edges of a connection know it, so the gateway must be on one of those. A cure would drop, at the gateway's port, the errors whose `connectionEnd` is such a machine's. That is two more entries for each machine on the gateway's switch, so a file that fits today could be refused. It is also a new form of the compiled file, which drains, edits and the alarm must know. It is only reasoned.
-
-## A cure that was built, and taken back
-
-`7ec63f97c` gave the gateway's lookup of sources twins that match `connectionEnd`, and the two marked tests passed with it. A second reader found that it needs a format level, which it lacked:
-
-- An agent of 0.9.0 writes another flow for fragments beside those rules, so each release takes the other's slice for damaged.
-- A drain by a controller of 0.9.0 takes the twins for rules of level 10, and compiles the weaker form.
-- An edit before the raise gives only its own machine twins, after which the search for outdated policies passes the tenant over.
-
-The level must reach the compiler through edits and rollbacks too, and the older form of a side with over 256 prefixes must stay recognisable. That commit is the place to start from.
-The built-in switch has no visit, so there a machine can forge an error about another's connection as well.
+The built-in switch has no visit, so there a machine can still forge an error about another's connection.

@@ -16,6 +16,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,7 +54,7 @@ class ConnectionEndsTest {
 
   @Test
   void aRuleForOnePrefixTakesNoMoreEntriesThanAtLevel10() {
-    assertThat(Clos.compile(ONE_SERVER, Clos.WHOLE).sliceOn(GATEWAYS).size())
+    assertThat(ofRelease9(ONE_SERVER).sliceOn(GATEWAYS).size())
         .isEqualTo(atLevel10(ONE_SERVER).sliceOn(GATEWAYS).size());
   }
 
@@ -72,20 +73,68 @@ class ConnectionEndsTest {
 
   @Test
   void aDrainKeepsTheirForm() {
-    for (Policy policy : List.of(atLevel10(ONE_SERVER), Clos.compile(ONE_SERVER, Clos.WHOLE))) {
-      SwitchId spine =
-          policy.switches().stream()
-              .filter(id -> !id.value().startsWith("leaf"))
-              .findFirst()
-              .orElseThrow();
-      var tenant = new TenantState(policy, ONE_SERVER, policy, false);
+    assertDrainKeepsErrorRules(ONE_SERVER, atLevel10(ONE_SERVER));
+    assertDrainKeepsErrorRules(ONE_SERVER, ofRelease9(ONE_SERVER));
+    assertDrainKeepsErrorRules(ONE_SERVER, Clos.compile(ONE_SERVER, Clos.WHOLE));
+  }
 
-      var moved =
-          Drains.reroute(tenant, Clos.draining(Set.of(spine.value())), PathLimits.strict(Set.of()));
+  @Test
+  void eachPrefixWithinAGatewayTakesTwoEntriesWithoutWhichItsPolicyIsOutdated() {
+    Policy latest = Clos.compile(ONE_SERVER, Clos.WHOLE);
+    Policy earlier = ofRelease9(ONE_SERVER);
 
-      assertThat(endsIn(policy.after(moved.orElseThrow(), new Version(2))))
-          .isEqualTo(endsIn(policy));
+    assertThat(latest.ruleCount() - earlier.ruleCount()).as("for IPv4").isEqualTo(2);
+    assertThat(List.of(latest, earlier))
+        .map(
+            it ->
+                lackChecks(ONE_SERVER, it))
+        .containsExactly(false, true);
+    assertThat(
+            CompiledPolicies.comeFrom(ONE_SERVER, earlier, TenantState.NEW, Clos.WHOLE, Set.of()))
+        .isTrue();
+  }
+
+  @Test
+  void aSideOfHundredsOfPrefixesIsOutdatedInItsOlderFormWhichADrainKeeps() {
+    var prefixes = IntStream.range(0, 300).mapToObj(n -> "11.%d.%d.0/24".formatted(n / 100, n % 100 * 2));
+    String file = FILE.formatted(prefixes.toList()).replace("10.0.0.0/8", "11.0.0.0/8");
+    Policy latest = Clos.compile(file, Clos.WHOLE);
+    Policy earlier = ofRelease9(file);
+
+    assertThat(lackChecks(file, latest)).isFalse();
+    assertThat(lackChecks(file, earlier)).isTrue();
+    for (Policy policy : List.of(latest, earlier)) {
+      assertThat(areOutdated(file, policy)).as("as of level 10").isFalse();
+      assertThat(CompiledPolicies.comeFrom(file, policy, TenantState.NEW, Clos.WHOLE, Set.of()))
+          .isTrue();
+      assertDrainKeepsErrorRules(file, policy);
     }
+  }
+
+  private static void assertDrainKeepsErrorRules(String file, Policy policy) {
+    SwitchId spine =
+        policy.switches().stream()
+            .filter(id -> !id.value().startsWith("leaf"))
+            .findFirst()
+            .orElseThrow();
+    var tenant = new TenantState(policy, file, policy, false);
+
+    var moved =
+        Drains.reroute(tenant, Clos.draining(Set.of(spine.value())), PathLimits.strict(Set.of()));
+
+    assertThat(policy.after(moved.orElseThrow(), new Version(2)).sliceOn(GATEWAYS).rulesAboutConnections())
+        .containsExactlyElementsOf(policy.sliceOn(GATEWAYS).rulesAboutConnections().toList());
+  }
+
+  private static boolean lackChecks(String file, Policy policy) {
+    return CompiledPolicies.lackGatewaysChecks(
+        new TenantState(policy, file, policy, false), Clos.WHOLE);
+  }
+
+  private static Policy ofRelease9(String file) {
+    Network network = NetworkReader.read("acme.yaml", file).belowLevel14();
+    return Policy.NONE.after(
+        Policy.NONE.differenceMadeBy(Compiler.compile(network, Clos.WHOLE, Policy.NONE)), new Version(1));
   }
 
   private static boolean areOutdated(String file, Policy policy) {
@@ -102,6 +151,7 @@ class ConnectionEndsTest {
     return policy
         .sliceOn(GATEWAYS)
         .rulesAboutConnections()
+        .filter(rule -> !rule.looksErrorsUp())
         .flatMap(rule -> rule.match().wide().stream())
         .filter(each -> each.field() == MatchField.CONNECTION_END)
         .map(each -> each.prefix())

@@ -15,6 +15,7 @@ import dev.hitless.network.source.NetworkText;
 import dev.hitless.policy.Policy;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -183,6 +184,7 @@ class EditsTest {
             EditCommit.of(
                     file,
                     FileEdit.parse(set("db", "null")),
+ UnaryOperator.identity(),
                     fabric,
                     limits,
                     policy,
@@ -194,7 +196,7 @@ class EditsTest {
     assertThatThrownBy(
             () ->
                 EditCommit.of(
-                    file, FileEdit.parse(set("vm", VM)), fabric, limits, policy, true, () -> state))
+                    file, FileEdit.parse(set("vm", VM)), UnaryOperator.identity(), fabric, limits, policy, true, () -> state))
         .hasMessageContaining("draining");
   }
 

@@ -227,8 +227,9 @@ class GroupsTest {
     String gateway =
         host("gw", 1, 1, "").replace("address: 10.0.1.7", "addresses: [10.0.0.1, 0.0.0.0/0]");
 
+    // Two entries stop the gateway's errors about the one machine.
     assertThat(mostEntries(compile(machines(1) + gateway, "- allow: {from: any, to: any}")))
-        .isBetween(1, 20);
+        .isBetween(1, 20 + 2);
   }
 
   @Test

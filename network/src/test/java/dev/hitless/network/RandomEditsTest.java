@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -117,6 +118,7 @@ class RandomEditsTest {
     return EditCommit.of(
         file,
         FileEdit.parse(json),
+ UnaryOperator.identity(),
         Clos.WHOLE,
         PathLimits.lenient(Set.of(), policy),
         policy,

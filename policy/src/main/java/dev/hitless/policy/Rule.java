@@ -28,6 +28,14 @@ public record Rule(int priority, Match match, Action action) implements Entry {
     return priority >= LOWEST_PRIORITY_OF_BLOCKS && action.equals(Action.DROP);
   }
 
+  /** Whether it is like those by which a network file looks up the ICMP errors of one port. */
+  public boolean looksErrorsUp() {
+    return match.inPort() != Match.ANY
+        && match.stage() != Match.ANY
+        && match.valueOf(MatchField.RELATED) == 1
+        && priority < LOWEST_PRIORITY_OF_BLOCKS;
+  }
+
   @Override
   public String toString() {
     return "rule [priority " + priority + ", " + match + " -> " + action + "]";

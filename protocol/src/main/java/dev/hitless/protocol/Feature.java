@@ -148,6 +148,9 @@ public enum Feature {
   /** An ICMP error is related only if its attachment may send as its connection's end. */
   OWN_ERRORS(FormatLevel.NINTH_RELEASE),
 
+  /** A network file's gateways look an ICMP error up by its connection's end. */
+  GATEWAYS_OWN_ERRORS(FormatLevel.ELEVENTH_RELEASE),
+
   /** Every edge forgets the connections of an address that has got a new holder. */
   TAKEN_ADDRESSES(FormatLevel.TENTH_RELEASE),
 

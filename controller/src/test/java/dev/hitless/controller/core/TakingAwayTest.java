@@ -6,6 +6,7 @@ import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.state.Ownership;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.network.compile.Compiler;
+import dev.hitless.network.compile.ForgedErrors;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
@@ -13,7 +14,9 @@ import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Rule;
+import dev.hitless.policy.Slice;
 import dev.hitless.policy.TenantId;
+import dev.hitless.policy.Version;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.ledger.Retention;
@@ -45,6 +48,8 @@ class TakingAwayTest {
       "tenant: shop\ngroups: {web: [], idle: []}\nendpoints:\n"
           + repeated(32, n -> "  vm-" + n + ": " + machine(n, "web") + "\n")
           + RULES;
+  private static final String WITH_GATEWAY =
+      FILE.replace("rules:", "  gw: {switch: leaf, port: 2, mac: \"02:00:00:00:00:02\", address: 0.0.0.0/0}\nrules:");
 
   private Bench bench = benchWith(FormatLevel.SUPPORTED, CAPACITY, limits -> limits);
   private int requests;
@@ -116,6 +121,12 @@ class TakingAwayTest {
     assertThat(answer.getRefused().getReason()).as(answer::toString).isEqualTo(reason);
   }
 
+  private void raiseLevel() {
+    bench.raiseLevel();
+    bench.restartAll(0);
+    bench.runUntil(() -> bench.ledger().ownership().level() == FormatLevel.SUPPORTED);
+  }
+
   private Tenant shop() {
     return bench.ledger().tenantOrUnborn(SHOP);
   }
@@ -164,10 +175,47 @@ class TakingAwayTest {
   }
 
   @Test
+  void aGatewayGetsItsChecksOfErrorsOnlyAfterTheRaiseAndThenForAllMachines() {
+    bench = benchWith(FormatLevel.TENTH_RELEASE, CAPACITY, limits -> limits);
+    commit(file(WITH_GATEWAY));
+    commit(setting("vm-40", machine(40, "web")));
+    commit(file(WITH_GATEWAY.replace("54", "55")));
+    commit(setting("vm-50", machine(50, "web")));
+    commit(call(SHOP, Change.NOTHING).setRollbackTo(2));
+    assertThat(shop().version().value()).isEqualTo(5);
+    for (int version = 1; version <= 5; version++) {
+      Policy then = bench.ledger().archive().policyAt(shop(), new Version(version)).orElseThrow();
+      assertThat(ForgedErrors.areIn(then)).as("version %d", version).isFalse();
+    }
+
+    raiseLevel();
+    commit(setting("vm-60", machine(60, "web")));
+
+    Slice slice = shop().committed().sliceOn(Bench.LEAF);
+    assertThat(slice.rules()).containsAll(ForgedErrors.of(slice));
+    assertThat(ForgedErrors.areIn(slice)).isTrue();
+    commit(call(SHOP, Change.NOTHING).setRollbackTo(5));
+    assertThat(ForgedErrors.areIn(shop().committed())).as("after a rollback").isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTenantFromBeforeTheRaiseNeedsNoRoomForThoseChecksToRemoveAMachine(boolean hasOtherChanges) {
+    bench = benchWith(FormatLevel.TENTH_RELEASE, CAPACITY, limits -> limits);
+    String outside = "  far: " + machine(99, "web").replace("10.0.0.", "11.0.0.") + "\n";
+    commit(file(WITH_GATEWAY.replace("0.0.0.0/0", "10.0.0.0/8").replace("rules:", outside + "rules:")));
+    if (hasOtherChanges) {
+      commit(drops(SHOP, 7, 1));
+    }
+    raiseLevel();
+    fill(false);
+
+    commit(setting("far", "null"));
+  }
+
+  @Test
   void aMachineInsideAGatewaysPrefixIsRemovedFromItsOwnFullSwitch() {
-    String gateway =
-        "  gw: {switch: leaf, port: 2, mac: \"02:00:00:00:00:02\", address: 0.0.0.0/0}\n";
-    commit(file(FILE.replace("rules:", gateway + "rules:")));
+    commit(file(WITH_GATEWAY));
     fill(false);
 
     Answer answer = send(setting("vm-21", "null"));

@@ -1,6 +1,7 @@
 package dev.hitless.network.apply;
 
 import dev.hitless.network.compile.Compiler;
+import dev.hitless.network.compile.ForgedErrors;
 import dev.hitless.network.compile.PathLimits;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.NetworkException;
@@ -30,6 +31,7 @@ public final class CompiledPolicies {
   private static final List<UnaryOperator<Network>> FORMS =
       List.of(
           UnaryOperator.identity(),
+          Network::belowLevel14,
           Network::belowLevel11,
           Network::belowLevel10,
           Network::withoutTracking,
@@ -39,19 +41,50 @@ public final class CompiledPolicies {
 
   /** The network as it compiles at the format level at which that tracking policy was compiled. */
   static Network inFormOf(Policy policy, Network network, Fabric fabric) {
-    if (passesErrorsBySides(policy)) {
+    if (ForgedErrors.areIn(policy)) {
+      return network;
+    } else if (passesErrorsBySides(policy)) {
       return network.belowLevel10();
     }
-    return hasErrorRulesOfLevel10(policy, network, fabric) ? network.belowLevel11() : network;
+    return hasErrorRulesOfLevel10(policy, network, fabric)
+        ? network.belowLevel11()
+        : network.belowLevel14();
   }
 
-  /** Only those of prefixes differ from the latest, and they depend on no path. */
+  /** Whether it was compiled below format level 14, and its file gets other rules at that level. */
+  public static boolean lackGatewaysChecks(TenantState tenant, Fabric fabric) {
+    Policy policy = tenant.compiled();
+    if (tenant.file().isEmpty() || !hasTrackedGateway(policy) || ForgedErrors.areIn(policy)) {
+      return false;
+    }
+    try {
+      Network network = NetworkReader.readStored("the last file", tenant.file());
+      return Compiler.compile(network, fabric, policy, PathLimits.lenient(Set.of(), policy))
+          .edits()
+          .values()
+          .stream()
+          .anyMatch(edit -> ForgedErrors.areIn(edit.put()));
+    } catch (NetworkException _) {
+      return policy.edges().stream().anyMatch(id -> !ForgedErrors.of(policy.sliceOn(id)).isEmpty());
+    }
+  }
+
+  private static boolean hasTrackedGateway(Policy policy) {
+    return policy.edges().stream()
+        .map(policy::sliceOn)
+        .filter(Slice::tracksConnections)
+        .flatMap(slice -> slice.attachments().stream())
+        .flatMap(each -> each.addressing().addresses().stream())
+        .anyMatch(address -> !address.isSingle());
+  }
+
+  /** Only those of prefixes differ from level 11's, and they depend on no path. */
   private static boolean hasErrorRulesOfLevel10(Policy policy, Network network, Fabric fabric) {
     if (network.clauses().stream()
         .noneMatch(each -> each.from().namesPrefixes() || each.to().namesPrefixes())) {
       return false;
     }
-    return Compiler.compile(network, fabric, policy, PathLimits.lenient(Set.of(), policy))
+    return Compiler.compile(network.belowLevel14(), fabric, policy, PathLimits.lenient(Set.of(), policy))
         .edits()
         .entrySet()
         .stream()
@@ -63,7 +96,7 @@ public final class CompiledPolicies {
   private static Set<Match> errorsIn(Slice slice) {
     return slice
         .rulesAboutConnections()
-        .filter(rule -> !Compiler.isBlock(rule))
+        .filter(rule -> !Compiler.isBlock(rule) && !rule.looksErrorsUp())
         .map(Rule::match)
         .filter(match -> match.valueOf(MatchField.RELATED) == 1)
         .collect(Collectors.toSet());
@@ -71,7 +104,7 @@ public final class CompiledPolicies {
 
   /** Whether rules of format level 10 let errors pass about other addresses than they name. */
   public static boolean passErrorsOfOtherAddresses(TenantState tenant, Fabric fabric) {
-    if (tenant.file().isEmpty() || !hasErrorsFromAnySource(tenant.compiled())) {
+    if (tenant.file().isEmpty() || !hasErrorsFromAnySource(tenant.compiled()) || ForgedErrors.areIn(tenant.compiled())) {
       return false;
     }
     try {
@@ -96,6 +129,7 @@ public final class CompiledPolicies {
   private static boolean passesErrorsBySides(Policy policy) {
     return policy.switches().stream()
         .flatMap(id -> policy.sliceOn(id).rulesAboutConnections())
+        .filter(rule -> !rule.looksErrorsUp())
         .map(Rule::match)
         .anyMatch(
             match ->

@@ -6,6 +6,7 @@ import dev.hitless.network.source.EditableFile;
 import dev.hitless.network.source.Effort;
 import dev.hitless.network.source.FileEdit;
 import dev.hitless.network.source.Growth;
+import dev.hitless.network.source.Network;
 import dev.hitless.network.source.NetworkException;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.network.source.NetworkText;
@@ -16,6 +17,7 @@ import dev.hitless.policy.Policy;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * What an edit of a tenant's network file comes to.
@@ -29,6 +31,7 @@ public record EditCommit(Change change, EditableFile file, List<String> warnings
   /**
    * Keeps the tenant's blocks.
    *
+   * @param form makes a network compile as it does at the cluster's format level
    * @param isCompiled whether the policy is known to be what this release made of that file, apart
    *     from blocks
    * @param tenant asked only if the whole file must be compiled
@@ -38,6 +41,7 @@ public record EditCommit(Change change, EditableFile file, List<String> warnings
   public static EditCommit of(
       EditableFile file,
       FileEdit edit,
+      UnaryOperator<Network> form,
       Fabric fabric,
       PathLimits limits,
       Policy policy,
@@ -57,7 +61,7 @@ public record EditCommit(Change change, EditableFile file, List<String> warnings
     Optional<Change> part =
         edited.flatMap(
             after ->
-                EditCompiler.compile(file.machines(), after.machines(), fabric, policy, limits));
+                EditCompiler.compile(file.machines(), after.machines(), form, fabric, policy, limits));
     if (part.isPresent()) {
       return new EditCommit(
           EndedLeases.allOf(policy).addTo(part.get()), edited.orElseThrow(), List.of());
@@ -66,7 +70,7 @@ public record EditCommit(Change change, EditableFile file, List<String> warnings
     EditableFile.Read read = EditableFile.readEdited(FILE, text, edit);
     TenantState state = tenant.get();
     FileCommit whole =
-        FileCommit.keepingBlocks(source, read.network(), fabric, limits, state, state);
+        FileCommit.keepingBlocks(source, form.apply(read.network()), fabric, limits, state, state);
     return new EditCommit(
         EndedLeases.allOf(policy).addTo(whole.policy()), read.file(), whole.warnings());
   }

@@ -1,7 +1,9 @@
 package dev.hitless.network.apply;
 
 import dev.hitless.network.compile.Compiler;
+import dev.hitless.network.compile.ForgedErrors;
 import dev.hitless.network.compile.PathLimits;
+import dev.hitless.network.source.Network;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Edit;
@@ -45,9 +47,10 @@ public final class OtherChanges {
       return tenant.compiled();
     }
     Policy policy = tenant.policy();
+    Network network = NetworkReader.readStored("the last file", tenant.file());
     Change whole =
         Compiler.compile(
-            NetworkReader.readStored("the last file", tenant.file()),
+            ForgedErrors.areIn(policy) ? network : network.belowLevel14(),
             fabric,
             policy,
             PathLimits.lenient(Set.of(), policy));

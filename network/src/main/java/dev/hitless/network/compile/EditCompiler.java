@@ -102,14 +102,15 @@ public final class EditCompiler {
   /**
    * The change that makes of one network's policy exactly what {@link Compiler} makes of the other.
    *
+   * @param form makes a network compile as it does at the cluster's format level
    * @param inUse what the first compiles to
    * @return empty if only compiling the whole network can tell, or if that would refuse it
    */
   public static Optional<Change> compile(
-      Machines before, Machines after, Fabric fabric, Policy inUse, PathLimits limits) {
+      Machines before, Machines after, UnaryOperator<Network> form, Fabric fabric, Policy inUse, PathLimits limits) {
     try {
       return Sample.of(before, after)
-          .flatMap(sample -> compile(sample, before, after, fabric, inUse, limits))
+          .flatMap(sample -> compile(sample, before, after, form, fabric, inUse, limits))
           .filter(change -> WholeEffort.isAllowed(after, inUse, change));
     } catch (NetworkException _) {
       return Optional.empty();
@@ -120,10 +121,11 @@ public final class EditCompiler {
       Sample sample,
       Machines before,
       Machines after,
+      UnaryOperator<Network> form,
       Fabric fabric,
       Policy inUse,
       PathLimits limits) {
-    UnaryOperator<Network> ports = network -> limits.givingPortsTo(network, fabric, inUse);
+    UnaryOperator<Network> ports = network -> limits.givingPortsTo(form.apply(network), fabric, inUse);
     Network added = ports.apply(after.among(sample.added()));
     if (!added.usesUnderlay()
         || !added.throughOneOf().isEmpty()

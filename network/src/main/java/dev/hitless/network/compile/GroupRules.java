@@ -23,6 +23,7 @@ import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +41,7 @@ final class GroupRules {
   private final Regions regions;
   private final ConnectionEnds ends;
   private final boolean isLevel11;
+  private final boolean isLevel14;
   private final TurningRules turning;
   private final Entries policy;
 
@@ -52,6 +54,12 @@ final class GroupRules {
 
   /** With only the steps that its senders can meet, and none empty. */
   private final List<Part> parts = new ArrayList<>();
+
+  /** Those of its rules from which the {@link ForgedErrors} follow. */
+  private final List<Rule> sourcesAndErrors = new ArrayList<>();
+
+  /** The values of REPLY for which some side has too many prefixes for its errors' rules. */
+  private final Set<Integer> groupedByEnds = new HashSet<>();
 
   private GroupRules(StagePlan plan, List<Endpoint> senders, Entries policy, Effort effort) {
     this.regions = plan.regions();
@@ -78,6 +86,7 @@ final class GroupRules {
       parts.removeLast();
     }
     isLevel11 = plan.network.isLevel11();
+    isLevel14 = plan.network.isLevel14();
     ends = new ConnectionEnds(regions, senders, own, effort);
     turning = new TurningRules(plan, parts, senders, policy);
     errorRules = plan.network.isLevel10() ? Optional.of(new ErrorRules(parts)) : Optional.empty();
@@ -167,6 +176,9 @@ final class GroupRules {
         .forEach(port -> put(Priorities.DENY_THE_REST, Forwarding.from(port), Action.DROP));
     for (int index = 0; index < parts.size(); index++) {
       addPart(index);
+    }
+    if (isLevel14 && ends.mayHaveRouters()) {
+      ForgedErrors.against(List.copyOf(sourcesAndErrors), groupedByEnds).forEach(this::put);
     }
     turning.add();
     sendOn(forwarding, onBothSides);
@@ -378,15 +390,21 @@ final class GroupRules {
                       : receivers.and(List.of(Condition.of(MatchField.CONNECTION_END, end))))
           .toList();
     }
+    if (isLevel14 && tellsErrorsByEnds(clause)) {
+      groupedByEnds.add(part.kind() == Kind.TRACKED_REPLIES ? 1 : 0);
+      return List.of(sidesOf(part, clause));
+    }
     boolean hasAnySource = clause.allow() && (!isLevel11 || ends.mayHaveRouters());
     return List.of(hasAnySource ? reporters(part, clause) : sidesOf(part, clause));
   }
 
-  /** Empty if the clause's errors are not told by their connections' addresses. */
+  /** Empty if the rules for the clause's errors name no addresses of connections. */
   private Optional<List<Prefix>> endsOf(Clause clause) {
-    return isLevel11 && ends.mayHaveRouters() && clause.from().namesPrefixes()
-        ? ends.of(clause.from())
-        : Optional.empty();
+    return tellsErrorsByEnds(clause) ? ends.of(clause.from()) : Optional.empty();
+  }
+
+  private boolean tellsErrorsByEnds(Clause clause) {
+    return isLevel11 && ends.mayHaveRouters() && clause.from().namesPrefixes();
   }
 
   /** Behind a gateway, the router that reports an error need not be among the named addresses. */
@@ -471,6 +489,9 @@ final class GroupRules {
   }
 
   private void put(Rule rule) {
+    if (rule.match().inPort() != ANY || rule.match().valueOf(MatchField.RELATED) == 1) {
+      sourcesAndErrors.add(rule);
+    }
     policy.put(senders.getFirst().switchId(), rule);
   }
 }

@@ -21,6 +21,10 @@ final class Priorities {
   static final int ALLOWED = 1080;
   static final int UNDECIDED = 1199;
   static final int CLAUSES = 1200;
+
+  /** Only in the stages that look sources up, which have no clauses. */
+  static final int CONNECTION_ENDS = CLAUSES;
+
   static final int RELATED = 1998;
   static final int NO_REPLY = 1999;
 

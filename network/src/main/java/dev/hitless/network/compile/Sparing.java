@@ -69,11 +69,14 @@ public final class Sparing {
   private Edit on(SwitchId id, Edit exact, Policy inUse) {
     Slice present = inUse.sliceOn(id);
     Slice next = wanted.sliceOn(id);
-    var had = new StagedRules(present.rules());
-    var rules = new StagedRules(next.rules());
+    var had = new StagedRules(ForgedErrors.without(present.rules()));
+    var rules = new StagedRules(ForgedErrors.without(next.rules()));
     rules.renumberAsIn(had);
     new SparedLookups(had, rules, next.attachments(), addresses, this::carriedBy).keepWhatServes();
     var entries = new ArrayList<Entry>(rules.all());
+    if (ForgedErrors.areIn(next)) {
+      entries.addAll(ForgedErrors.asAmong(next.rules(), rules.all()));
+    }
     for (Attachment each : next.attachments()) {
       entries.add(
           present

@@ -42,7 +42,7 @@ public record Network(
     Optional<SourceLocation> needOfStages,
     int level,
     boolean learnsOpenConnections) {
-  static final int LATEST_LEVEL = 11;
+  static final int LATEST_LEVEL = 14;
 
   public boolean isLevel6() {
     return level >= 6;
@@ -54,6 +54,10 @@ public record Network(
 
   public boolean isLevel11() {
     return level >= 11;
+  }
+
+  public boolean isLevel14() {
+    return level >= 14;
   }
 
   /** Whether its paths are left to the underlay, which can't avoid a switch for one tenant. */
@@ -107,6 +111,11 @@ public record Network(
   /** As release 0.7.0 compiles it. */
   public Network belowLevel11() {
     return with(Math.min(level, 10), false);
+  }
+
+  /** As releases 0.8.0 to 0.10.0 compile it. */
+  public Network belowLevel14() {
+    return with(Math.min(level, 13), learnsOpenConnections);
   }
 
   public Network learningOpenConnections() {

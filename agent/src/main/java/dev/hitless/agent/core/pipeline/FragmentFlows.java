@@ -65,7 +65,9 @@ public final class FragmentFlows {
    * later stage.
    */
   static boolean mayPassUntracked(Slice slice) {
-    List<Action> actions = slice.rulesAboutConnections().map(Rule::action).toList();
+    // No fragment is a related error.
+    List<Action> actions =
+        slice.rulesAboutConnections().filter(rule -> !rule.looksErrorsUp()).map(Rule::action).toList();
     if (actions.isEmpty()) {
       return true; // Only another of its tenant's versions tracks.
     }

@@ -7,8 +7,9 @@ import static dev.hitless.agent.server.process.Edge.ipv6ErrorAbout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.agent.Examples;
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.frame.Probe;
+import dev.hitless.policy.Match;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -188,9 +189,13 @@ class IcmpErrorsTest {
             .toList();
     edge.apply(file.formatted(Site.ID, ITS_OWN.replace("server", others.toString())));
 
-    boolean passed = routersErrorAbout(datagram(1, 2));
-
-    KnownBug.shows("3-T24", "the error", () -> assertThat(passed).as("the error").isFalse());
+    assertThat(routersErrorAbout(datagram(1, 2))).isFalse();
+    assertThat(edge.carried(2, 1, errorAbout(datagram(1, 2), 256, 1)))
+        .as("from a named one")
+        .isEmpty();
+    assertThat(edge.carried(1, 2, datagramTo(260))).hasSize(1);
+    assertThat(routersErrorAbout(datagramTo(260))).as("an honest one").isTrue();
+    assertThat(edge.carried(2, 1, errorAbout(datagramTo(260), 1, 1))).as("as the client").isEmpty();
   }
 
   @Test
@@ -199,9 +204,29 @@ class IcmpErrorsTest {
     edge.apply(file.replace("[10.0.0.3]", "[0.0.0.0/0]"));
     assertThat(edge.carried(1, 2, datagram(1, 2))).hasSize(1);
 
-    boolean passed = !edge.carried(3, 1, errorAbout(datagram(1, 2), 77, 1)).isEmpty();
+    assertThat(edge.carried(3, 1, errorAbout(datagram(1, 2), 77, 1))).isEmpty();
+    assertThat(serversErrorPasses()).isTrue();
+    assertThat(edge.carried(1, 3, datagramTo(9))).hasSize(1);
+    assertThat(edge.carried(3, 1, errorAbout(datagramTo(9), 77, 1))).as("an honest one").hasSize(1);
+  }
 
-    KnownBug.shows("3-T24", "the error", () -> assertThat(passed).as("the error").isFalse());
+  @Test
+  void norAboutAClientWithinIt() throws Exception {
+    String file = fileWithOther(ITS_OWN.replace("client", "[client, other]"));
+    edge.apply(file.replace("[10.0.0.3]", "[0.0.0.0/0]"));
+    assertThat(edge.carried(1, 2, datagram(1, 2))).hasSize(1);
+    assertThat(edge.carried(2, 1, datagram(2, 1))).hasSize(1);
+    edge.replaceAgent();
+
+    assertThat(edge.carried(3, 2, errorAbout(datagram(2, 1), 77, 2))).isEmpty();
+    assertThat(clientsErrorPasses()).isTrue();
+    assertThat(edge.site.witnessed()).noneMatch(line -> line.startsWith("repaired"));
+  }
+
+  /** From the client, to port 2 of that host. */
+  private static byte[] datagramTo(int host) {
+    return new Probe(1, 0, Edge.VLAN, Examples.address(1), Examples.address(host), Match.UDP, 1, 2)
+        .toFrame();
   }
 
   private void applyWithOther(String rules) {

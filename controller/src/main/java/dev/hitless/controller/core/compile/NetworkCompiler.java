@@ -119,7 +119,8 @@ public final class NetworkCompiler {
         Feature.FILE_EDITS.isOnAt(level) && !how.getAgain() && !how.getOverwrite()
             ? keptIn(call, name, state)
             : KeptEdits.none(text);
-    Network network = kept.read(name, text, (as, it) -> read(how, as, it, level, state));
+    RuleForm form = formFor(call, level, files);
+    Network network = kept.read(name, text, (as, it) -> form.apply(read(how, as, it, level, state)));
     if (!network.tenant().equals(files.tenant())) {
       throw network
           .start()
@@ -148,23 +149,22 @@ public final class NetworkCompiler {
     }
     return Feature.FILE_EDITS.isOnAt(level)
         ? compiledAt(
-            level, policy, TenantFiles.storing(commit.source(), provenance), commit.warnings())
+            form.level(), policy, TenantFiles.storing(commit.source(), provenance), commit.warnings())
         : new Compiled(policy, warning(provenance.setSource(commit.source()), commit.warnings()));
   }
 
   private static Network read(Compile how, String name, String text, int level, TenantState state) {
-    Network network;
     if (how.getAgain()) {
-      network = NetworkReader.readStored(name, text);
-    } else if (Feature.FILE_EDITS.isOnAt(level)) {
-      network = NetworkReader.readAfter(state.file(), name, text);
-    } else {
-      network = NetworkReader.readBelowLevel11(name, text);
+      return NetworkReader.readStored(name, text);
     }
-    if (!Feature.ONLY_KNOWN_OPENERS.isOnAt(level)) {
-      return network.belowLevel10();
-    }
-    return Feature.EXACT_CONNECTIONS.isOnAt(level) ? network : network.belowLevel11();
+    return Feature.FILE_EDITS.isOnAt(level)
+        ? NetworkReader.readAfter(state.file(), name, text)
+        : NetworkReader.readBelowLevel11(name, text);
+  }
+
+  private static RuleForm formFor(Call call, int level, TenantFiles files) {
+    var form = new RuleForm(level);
+    return call.getCompile().getSpares() ? form.orThatOf(files.state(), files.fabric()) : form;
   }
 
   /**
@@ -200,10 +200,15 @@ public final class NetworkCompiler {
         !isCompiled && edit.onlyRemovesEndpoints() && Feature.NOTED_FILE_RULES.isOnAt(level)
             ? OtherChanges.of(files.state(), files.fabric())
             : Optional.empty();
+    RuleForm form =
+        others.isPresent()
+            ? new RuleForm(level).orThatOf(others.get().without(), files.fabric())
+            : formFor(call, level, files);
     EditCommit commit =
         EditCommit.of(
             file,
             edit,
+            form,
             files.fabric(),
             PathLimits.lenient(deadLinksOf(call), files.policy()).without(takenPortsOf(call)),
             files.policy(),
@@ -221,7 +226,7 @@ public final class NetworkCompiler {
           others.get().editsTo(commit.change(), files.fabric()),
           warning(provenance, commit.warnings()));
     }
-    return compiledAt(level, commit.change(), provenance, commit.warnings());
+    return compiledAt(form.level(), commit.change(), provenance, commit.warnings());
   }
 
   /** Rules that learn open connections depend on the tenant's past, and not only on its file. */

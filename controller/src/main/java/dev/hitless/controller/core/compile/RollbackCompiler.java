@@ -132,7 +132,8 @@ public final class RollbackCompiler {
     return !isAutomatic(call)
         && !call.getUndoesEdits()
         && CompiledPolicies.differOnlyInBlocks(then)
-        && CompiledPolicies.areOutdated(then, files.fabric());
+        && (CompiledPolicies.areOutdated(then, files.fabric())
+            || new RuleForm(level).orThatOf(then, files.fabric()).level() < level);
   }
 
   /** So that the tenant's file is found without a search, also once its history has gone. */
@@ -150,10 +151,12 @@ public final class RollbackCompiler {
 
   private Compiled compiledAgain(KeptEdits kept, TenantState covered, Provenance plain) {
     TenantState present = files.state();
+    RuleForm form =
+        isAutomatic(call) ? new RuleForm(level).orThatOf(then, files.fabric()) : new RuleForm(level);
     FileCommit commit;
     try {
       Network network =
-          NetworkReader.readStored(nameOfVersion(), kept.text()).among(files.fabric());
+          form.apply(NetworkReader.readStored(nameOfVersion(), kept.text()).among(files.fabric()));
       var limits =
           PathLimits.lenient(NetworkCompiler.deadLinksOf(call), present.policy())
               .without(CompiledPolicies.portsPassedOverBy(then.policy()));
@@ -169,7 +172,7 @@ public final class RollbackCompiler {
     }
     Provenance.Builder provenance = TenantFiles.storing(kept.text(), plain.toBuilder());
     kept.warning(files.tenant().value()).ifPresent(provenance::addWarnings);
-    return NetworkCompiler.compiledAt(level, commit.policy(), provenance, commit.warnings());
+    return NetworkCompiler.compiledAt(form.level(), commit.policy(), provenance, commit.warnings());
   }
 
   private String nameOfVersion() {

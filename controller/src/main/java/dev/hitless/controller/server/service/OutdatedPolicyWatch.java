@@ -193,6 +193,8 @@ public final class OutdatedPolicyWatch implements Runnable {
       var state =
           new TenantFiles(now.tenant(), now.archive(), now.fabric(), new ParsedFiles()).state();
       return CompiledPolicies.areOutdated(state, now.fabric())
+          || (Feature.GATEWAYS_OWN_ERRORS.isOnAt(now.level())
+              && CompiledPolicies.lackGatewaysChecks(state, now.fabric()))
           || (Feature.EXACT_CONNECTIONS.isOnAt(now.level())
               && CompiledPolicies.passErrorsOfOtherAddresses(state, now.fabric()));
     } catch (RuntimeException e) {

@@ -7,12 +7,14 @@ import dev.hitless.lab.LabException;
 import dev.hitless.network.apply.CompiledPolicies;
 import dev.hitless.network.apply.TenantState;
 import dev.hitless.network.compile.Compiler;
+import dev.hitless.network.compile.ForgedErrors;
 import dev.hitless.network.source.NetworkException;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.protocol.PolicyReader;
 import dev.hitless.protocol.PolicyWriter;
@@ -38,7 +40,7 @@ public final class ExpectedChanges {
   /** The line itself, unless its rules are those that some release makes of its network file. */
   public String of(String line) {
     if (!line.contains("\"network\"")) {
-      return line;
+      return line.contains("\"edit\"") ? ofEdit(line) : line;
     }
     try {
       CommitRequest.Builder commit = parse(line, CommitRequest.newBuilder());
@@ -52,6 +54,25 @@ public final class ExpectedChanges {
       return JsonFormat.printer().print(commit.setPut(PolicyWriter.difference(compiled).getPut()));
     } catch (InvalidProtocolBufferException | InvalidPolicyException | NetworkException _) {
       // A workload may have commits that are meant to be refused.
+      return line;
+    }
+  }
+
+  /** Beside an edit stands no file, but what later releases add follows from the rules. */
+  private static String ofEdit(String line) {
+    try {
+      CommitRequest.Builder commit = parse(line, CommitRequest.newBuilder());
+      Policy stated = PolicyReader.whole(commit.getPut());
+      if (!commit.getReplace() || ForgedErrors.areIn(stated)) {
+        return line;
+      }
+      var added = new Change.Builder();
+      for (SwitchId edge : stated.edges()) {
+        ForgedErrors.of(stated.sliceOn(edge)).forEach(rule -> added.put(edge, rule));
+      }
+      Change whole = Policy.NONE.differenceTo(stated.after(added.build(false), stated.version()));
+      return JsonFormat.printer().print(commit.setPut(PolicyWriter.difference(whole).getPut()));
+    } catch (InvalidProtocolBufferException | InvalidPolicyException _) {
       return line;
     }
   }

@@ -49,6 +49,17 @@ class ExpectedChangesTest {
   }
 
   @Test
+  void soDoThoseBesideAnEdit() throws IOException {
+    Network network = NetworkReader.read("shop.yaml", FILE.replace("10.0.0.2", "0.0.0.0/0"));
+    String earlier =
+        lineWithRulesOf(network.belowLevel14()).replaceFirst("\"network\": \".*\"", "\"edit\": {}");
+
+    assertThat(Json.change(expected.of(earlier)))
+        .isEqualTo(Json.change(lineWithRulesOf(network)))
+        .isNotEqualTo(Json.change(earlier));
+  }
+
+  @Test
   void anyOtherRulesStayAsTheWorkloadHasThem() throws IOException {
     String other = lineWithRulesOf(NetworkReader.read("shop.yaml", FILE.replace("443", "80")));
 
