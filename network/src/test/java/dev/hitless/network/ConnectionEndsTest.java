@@ -85,9 +85,7 @@ class ConnectionEndsTest {
 
     assertThat(latest.ruleCount() - earlier.ruleCount()).as("for IPv4").isEqualTo(2);
     assertThat(List.of(latest, earlier))
-        .map(
-            it ->
-                lackChecks(ONE_SERVER, it))
+        .map(it -> lackChecks(ONE_SERVER, it))
         .containsExactly(false, true);
     assertThat(
             CompiledPolicies.comeFrom(ONE_SERVER, earlier, TenantState.NEW, Clos.WHOLE, Set.of()))
@@ -96,7 +94,8 @@ class ConnectionEndsTest {
 
   @Test
   void aSideOfHundredsOfPrefixesIsOutdatedInItsOlderFormWhichADrainKeeps() {
-    var prefixes = IntStream.range(0, 300).mapToObj(n -> "11.%d.%d.0/24".formatted(n / 100, n % 100 * 2));
+    var prefixes =
+        IntStream.range(0, 300).mapToObj(n -> "11.%d.%d.0/24".formatted(n / 100, n % 100 * 2));
     String file = FILE.formatted(prefixes.toList()).replace("10.0.0.0/8", "11.0.0.0/8");
     Policy latest = Clos.compile(file, Clos.WHOLE);
     Policy earlier = ofRelease9(file);
@@ -122,7 +121,11 @@ class ConnectionEndsTest {
     var moved =
         Drains.reroute(tenant, Clos.draining(Set.of(spine.value())), PathLimits.strict(Set.of()));
 
-    assertThat(policy.after(moved.orElseThrow(), new Version(2)).sliceOn(GATEWAYS).rulesAboutConnections())
+    assertThat(
+            policy
+                .after(moved.orElseThrow(), new Version(2))
+                .sliceOn(GATEWAYS)
+                .rulesAboutConnections())
         .containsExactlyElementsOf(policy.sliceOn(GATEWAYS).rulesAboutConnections().toList());
   }
 
@@ -134,7 +137,8 @@ class ConnectionEndsTest {
   private static Policy ofRelease9(String file) {
     Network network = NetworkReader.read("acme.yaml", file).belowLevel14();
     return Policy.NONE.after(
-        Policy.NONE.differenceMadeBy(Compiler.compile(network, Clos.WHOLE, Policy.NONE)), new Version(1));
+        Policy.NONE.differenceMadeBy(Compiler.compile(network, Clos.WHOLE, Policy.NONE)),
+        new Version(1));
   }
 
   private static boolean areOutdated(String file, Policy policy) {

@@ -184,7 +184,7 @@ class EditsTest {
             EditCommit.of(
                     file,
                     FileEdit.parse(set("db", "null")),
- UnaryOperator.identity(),
+                    UnaryOperator.identity(),
                     fabric,
                     limits,
                     policy,
@@ -196,7 +196,14 @@ class EditsTest {
     assertThatThrownBy(
             () ->
                 EditCommit.of(
-                    file, FileEdit.parse(set("vm", VM)), UnaryOperator.identity(), fabric, limits, policy, true, () -> state))
+                    file,
+                    FileEdit.parse(set("vm", VM)),
+                    UnaryOperator.identity(),
+                    fabric,
+                    limits,
+                    policy,
+                    true,
+                    () -> state))
         .hasMessageContaining("draining");
   }
 

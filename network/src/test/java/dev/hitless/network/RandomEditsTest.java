@@ -118,7 +118,7 @@ class RandomEditsTest {
     return EditCommit.of(
         file,
         FileEdit.parse(json),
- UnaryOperator.identity(),
+        UnaryOperator.identity(),
         Clos.WHOLE,
         PathLimits.lenient(Set.of(), policy),
         policy,

@@ -49,7 +49,9 @@ class TakingAwayTest {
           + repeated(32, n -> "  vm-" + n + ": " + machine(n, "web") + "\n")
           + RULES;
   private static final String WITH_GATEWAY =
-      FILE.replace("rules:", "  gw: {switch: leaf, port: 2, mac: \"02:00:00:00:00:02\", address: 0.0.0.0/0}\nrules:");
+      FILE.replace(
+          "rules:",
+          "  gw: {switch: leaf, port: 2, mac: \"02:00:00:00:00:02\", address: 0.0.0.0/0}\nrules:");
 
   private Bench bench = benchWith(FormatLevel.SUPPORTED, CAPACITY, limits -> limits);
   private int requests;
@@ -203,7 +205,9 @@ class TakingAwayTest {
   void aTenantFromBeforeTheRaiseNeedsNoRoomForThoseChecksToRemoveAMachine(boolean hasOtherChanges) {
     bench = benchWith(FormatLevel.TENTH_RELEASE, CAPACITY, limits -> limits);
     String outside = "  far: " + machine(99, "web").replace("10.0.0.", "11.0.0.") + "\n";
-    commit(file(WITH_GATEWAY.replace("0.0.0.0/0", "10.0.0.0/8").replace("rules:", outside + "rules:")));
+    commit(
+        file(
+            WITH_GATEWAY.replace("0.0.0.0/0", "10.0.0.0/8").replace("rules:", outside + "rules:")));
     if (hasOtherChanges) {
       commit(drops(SHOP, 7, 1));
     }

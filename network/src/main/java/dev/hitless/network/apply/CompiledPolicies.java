@@ -84,7 +84,8 @@ public final class CompiledPolicies {
         .noneMatch(each -> each.from().namesPrefixes() || each.to().namesPrefixes())) {
       return false;
     }
-    return Compiler.compile(network.belowLevel14(), fabric, policy, PathLimits.lenient(Set.of(), policy))
+    return Compiler.compile(
+            network.belowLevel14(), fabric, policy, PathLimits.lenient(Set.of(), policy))
         .edits()
         .entrySet()
         .stream()
@@ -104,7 +105,9 @@ public final class CompiledPolicies {
 
   /** Whether rules of format level 10 let errors pass about other addresses than they name. */
   public static boolean passErrorsOfOtherAddresses(TenantState tenant, Fabric fabric) {
-    if (tenant.file().isEmpty() || !hasErrorsFromAnySource(tenant.compiled()) || ForgedErrors.areIn(tenant.compiled())) {
+    if (tenant.file().isEmpty()
+        || !hasErrorsFromAnySource(tenant.compiled())
+        || ForgedErrors.areIn(tenant.compiled())) {
       return false;
     }
     try {

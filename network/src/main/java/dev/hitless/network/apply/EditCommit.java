@@ -61,7 +61,8 @@ public record EditCommit(Change change, EditableFile file, List<String> warnings
     Optional<Change> part =
         edited.flatMap(
             after ->
-                EditCompiler.compile(file.machines(), after.machines(), form, fabric, policy, limits));
+                EditCompiler.compile(
+                    file.machines(), after.machines(), form, fabric, policy, limits));
     if (part.isPresent()) {
       return new EditCommit(
           EndedLeases.allOf(policy).addTo(part.get()), edited.orElseThrow(), List.of());

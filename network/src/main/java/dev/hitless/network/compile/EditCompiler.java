@@ -107,7 +107,12 @@ public final class EditCompiler {
    * @return empty if only compiling the whole network can tell, or if that would refuse it
    */
   public static Optional<Change> compile(
-      Machines before, Machines after, UnaryOperator<Network> form, Fabric fabric, Policy inUse, PathLimits limits) {
+      Machines before,
+      Machines after,
+      UnaryOperator<Network> form,
+      Fabric fabric,
+      Policy inUse,
+      PathLimits limits) {
     try {
       return Sample.of(before, after)
           .flatMap(sample -> compile(sample, before, after, form, fabric, inUse, limits))
@@ -125,7 +130,8 @@ public final class EditCompiler {
       Fabric fabric,
       Policy inUse,
       PathLimits limits) {
-    UnaryOperator<Network> ports = network -> limits.givingPortsTo(form.apply(network), fabric, inUse);
+    UnaryOperator<Network> ports =
+        network -> limits.givingPortsTo(form.apply(network), fabric, inUse);
     Network added = ports.apply(after.among(sample.added()));
     if (!added.usesUnderlay()
         || !added.throughOneOf().isEmpty()

@@ -52,7 +52,9 @@ public final class ForgedErrors {
         compiled.stream()
             .filter(
                 rule ->
-                    rule.looksErrorsUp() && !least.contains(rule) && rule.match().names(MatchField.REPLY))
+                    rule.looksErrorsUp()
+                        && !least.contains(rule)
+                        && rule.match().names(MatchField.REPLY))
             .map(rule -> rule.match().valueOf(MatchField.REPLY))
             .collect(Collectors.toSet()));
   }

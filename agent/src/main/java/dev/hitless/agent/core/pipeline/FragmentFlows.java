@@ -67,7 +67,11 @@ public final class FragmentFlows {
   static boolean mayPassUntracked(Slice slice) {
     // No fragment is a related error.
     List<Action> actions =
-        slice.rulesAboutConnections().filter(rule -> !rule.looksErrorsUp()).map(Rule::action).toList();
+        slice
+            .rulesAboutConnections()
+            .filter(rule -> !rule.looksErrorsUp())
+            .map(Rule::action)
+            .toList();
     if (actions.isEmpty()) {
       return true; // Only another of its tenant's versions tracks.
     }

@@ -120,7 +120,8 @@ public final class NetworkCompiler {
             ? keptIn(call, name, state)
             : KeptEdits.none(text);
     RuleForm form = formFor(call, level, files);
-    Network network = kept.read(name, text, (as, it) -> form.apply(read(how, as, it, level, state)));
+    Network network =
+        kept.read(name, text, (as, it) -> form.apply(read(how, as, it, level, state)));
     if (!network.tenant().equals(files.tenant())) {
       throw network
           .start()
@@ -149,7 +150,10 @@ public final class NetworkCompiler {
     }
     return Feature.FILE_EDITS.isOnAt(level)
         ? compiledAt(
-            form.level(), policy, TenantFiles.storing(commit.source(), provenance), commit.warnings())
+            form.level(),
+            policy,
+            TenantFiles.storing(commit.source(), provenance),
+            commit.warnings())
         : new Compiled(policy, warning(provenance.setSource(commit.source()), commit.warnings()));
   }
 

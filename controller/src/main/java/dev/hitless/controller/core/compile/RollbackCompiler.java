@@ -152,7 +152,9 @@ public final class RollbackCompiler {
   private Compiled compiledAgain(KeptEdits kept, TenantState covered, Provenance plain) {
     TenantState present = files.state();
     RuleForm form =
-        isAutomatic(call) ? new RuleForm(level).orThatOf(then, files.fabric()) : new RuleForm(level);
+        isAutomatic(call)
+            ? new RuleForm(level).orThatOf(then, files.fabric())
+            : new RuleForm(level);
     FileCommit commit;
     try {
       Network network =
