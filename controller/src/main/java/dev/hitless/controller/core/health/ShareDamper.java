@@ -8,6 +8,8 @@ package dev.hitless.controller.core.health;
 final class ShareDamper {
   /** How its rounds of writes compare with the others'. */
   enum Pace {
+    /** No controller has enough work to tell. */
+    IDLE,
     /** As quick as theirs, or it has too little work to tell. */
     EVEN,
     UNCLEAR,
@@ -48,13 +50,14 @@ final class ShareDamper {
     long passedMs = nowMs - observedMs;
     observedMs = nowMs;
     slowMs = counted(slowMs, pace == Pace.SLOW, passedMs);
-    evenMs = counted(evenMs, pace == Pace.EVEN, passedMs);
+    evenMs = counted(evenMs, pace == Pace.EVEN || pace == Pace.IDLE, passedMs);
     if (wasRelieved) {
       lower(Share.FEW, 0, nowMs);
     } else if (slowMs >= SLOW_FOR_MS) {
       lower(share.smaller(), DOUBLINGS_WITHOUT_PROBATION, nowMs);
     } else if (share != Share.WHOLE && evenMs >= FIRST_TRIAL_MS << doublings) {
-      share = share.larger();
+      // Without work, a step between would cost an epoch and show nothing.
+      share = pace == Pace.IDLE ? Share.WHOLE : share.larger();
       roseMs = nowMs;
       hasRisen = true;
       evenMs = 0;

@@ -197,7 +197,9 @@ final class SymptomDetector {
     long ownMs = member.said.getRoundMs();
     long theirMs = others.stream().mapToLong(Heartbeat::getRoundMs).max().orElse(0);
     int theirCpu = others.stream().mapToInt(Heartbeat::getCpuPercent).max().orElse(0);
-    if (ownMs <= Math.max(theirMs + SLOWER_BY_MS / 2, theirMs * 3 / 2)) {
+    if (ownMs == 0 && theirMs == 0) {
+      return ShareDamper.Pace.IDLE;
+    } else if (ownMs <= Math.max(theirMs + SLOWER_BY_MS / 2, theirMs * 3 / 2)) {
       return ShareDamper.Pace.EVEN;
     }
     return !others.isEmpty()
