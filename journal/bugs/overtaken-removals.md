@@ -30,7 +30,4 @@ The taker then waits, and asks again every 100 ms. If its time runs out it gets 
 
 The waits and the refusals are tested in `OvertakenRemovalTest`.
 
-## What it doesn't cover
-
-The holder's owner knows only of what has reached its queue. A removal that is held up in the client, or was turned away before it was read, can still be overtaken. So can one that has passed its own machine's arrival, and so removed nothing.
-Each of these needs a controller that is more than 5 s behind with that token. [Keeping up](../decisions/new-calls-wait-apart.md) is the cure for those.
+That left the removals which had not reached the holder's queue. [A later fix](lateness-became-a-refusal.md) covers those.

@@ -115,6 +115,11 @@ public enum Feature {
   /** A commit that wants another tenant's attachment waits for a removal that is on its way. */
   AWAITED_REMOVALS(FormatLevel.NINTH_RELEASE),
 
+  /**
+   * Every controller is asked for such a removal, which may not have reached its tenant's owner.
+   */
+  REMOVALS_SOUGHT_EVERYWHERE(FormatLevel.ELEVENTH_RELEASE),
+
   /** A commit goes on without an isolated switch, and without a late edge that may lag. */
   LAGGING_EDGES(FormatLevel.EIGHTH_RELEASE),
 

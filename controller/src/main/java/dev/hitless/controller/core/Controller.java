@@ -163,6 +163,8 @@ public final class Controller {
       case Event.PeerSaid(ControllerId from, PeerMessage message) -> onMessage(from, message);
       case Event.Called(CallId id, Call call, long arrivedMs) ->
           requestRouter.take(id, call, arrivedMs);
+      case Event.CommitHeard(Call call) -> rollouts.heardCommits().onHeard(call);
+      case Event.CommitUnread unread -> rollouts.heardCommits().onUnread(unread);
       case Event.Computed(long id, Object result) -> jobScheduler.onComputed(id, result);
       case Event.Administered(CallId id, AdminRecord change, long deadlineMs) ->
           administrator.take(id, change, deadlineMs);

@@ -328,6 +328,11 @@ final class Bench {
     return id;
   }
 
+  /** The commit has reached that controller's API, and gets no further for now. */
+  void holdUp(ControllerId at, Call.Builder call) {
+    tell(at, new Event.CommitHeard(call.build()));
+  }
+
   CallId administer(AdminRecord.Builder change) {
     return administer(change, Long.MAX_VALUE);
   }

@@ -41,6 +41,16 @@ class LateCommitTest extends ThreeSwitches {
   }
 
   @Test
+  void aCommitThatWasDatedBackIsNotRefusedAtADeadlineThatMayBeTooEarly() {
+    bench.disconnect(CORE);
+    bench.run(1_000);
+    Call.Builder call = put(CORE, 2).setTimeoutMs(2_000);
+
+    assertThat(bench.await(submit(call.setDatedBack(true))).hasUndecided()).isTrue();
+    assertThat(bench.await(submit(call.setDatedBack(false))).hasRefused()).isTrue();
+  }
+
+  @Test
   void aBacklogOfCommitsWithWindowsSharesWavesAndOnlyTheLastIsRolledBack() {
     bench.slowDownWrites(CORE, 100);
     var sent = new ArrayList<CallId>();

@@ -3,6 +3,7 @@ package dev.hitless.controller.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
+import dev.hitless.controller.core.event.Event;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ownership;
 import dev.hitless.policy.Attachment;
@@ -15,6 +16,8 @@ import dev.hitless.wire.peer.Stage;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A tenant of another owner wants acme's attachment on west, while acme's commits are slow. */
 class OvertakenRemovalTest extends ThreeSwitches {
@@ -121,12 +124,88 @@ class OvertakenRemovalTest extends ThreeSwitches {
     assertThat(bench.await(take(new Change.Builder().put(WEST, OTHER_HOST))).hasCommitted())
         .isTrue();
 
-    CallId one =
-        submit(call(new Change.Builder().delete(WEST, HOST).put(WEST, OTHER_HOST), Stage.IN_FORCE));
+    Call.Builder swap =
+        call(new Change.Builder().delete(WEST, HOST).put(WEST, OTHER_HOST), Stage.IN_FORCE);
+    bench.controllers.keySet().forEach(id -> bench.holdUp(id, swap));
+    CallId one = submit(swap);
     CallId other = take(new Change.Builder().delete(WEST, OTHER_HOST).put(WEST, HOST));
 
     assertConflict(one, 500);
     assertConflict(other, 500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"c1", "c2", "c3"})
+  void itWaitsForARemovalThatIsHeldUpAtAnyController(String at) {
+    Call.Builder removal = removal();
+    bench.holdUp(new ControllerId(at), removal);
+    bench.run(10_000);
+
+    assertWaitsFor(removal);
+  }
+
+  @Test
+  void soItDoesIfThatIsADeletion() {
+    Call.Builder deletion = call(new Change.Builder(), Stage.IN_FORCE).setRollbackTo(0);
+    bench.holdUp(bench.controllers.lastKey(), deletion);
+
+    assertWaitsFor(deletion);
+  }
+
+  @Test
+  void itWaitsIfACommitThatCouldBeTheHoldersWasTurnedAwayUnread() {
+    bench.tellAll(new Event.CommitUnread("cloud", ACME::equals));
+    bench.run(10_000);
+
+    assertWaitsFor(removal());
+  }
+
+  @Test
+  void otherCommitsThatAreHeldUpDelayNoTrueConflict() {
+    bench.tellAll(new Event.CommitUnread("stranger", id -> !id.equals(ACME)));
+    bench.holdUp(owner(), call(new Change.Builder().delete(EAST, HOST), Stage.IN_FORCE));
+    Call.Builder decided = call(new Change.Builder(), Stage.IN_FORCE).setRollbackTo(1);
+    bench.holdUp(owner(), decided);
+    assertThat(bench.await(submit(decided)).hasUndecided()).isFalse();
+
+    assertConflict(take(new Change.Builder().put(WEST, HOST)), 100);
+  }
+
+  @Test
+  void aRemovalThatNeverComesIsForgotten() {
+    bench.holdUp(owner(), removal());
+    bench.tellAll(new Event.CommitUnread("cloud", ACME::equals));
+    bench.run(20_010);
+
+    assertConflict(take(new Change.Builder().put(WEST, HOST)), 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5, 6, 7})
+  void aTimeOutThatIsTooShortToAskEverybodyStillEndsInARefusal(int timeoutMs) {
+    Change change = new Change.Builder().put(WEST, HOST).build(false);
+
+    Answer answer =
+        untilDecided(Bench.commitOf(taker, "r", change, Stage.IN_FORCE).setTimeoutMs(timeoutMs));
+
+    assertThat(answer.hasRefused()).as("%s", answer).isTrue();
+  }
+
+  @Test
+  void aDeadControllerIsNotWaitedFor() {
+    bench.kill(bench.controllers.lastKey());
+    bench.run(6_000);
+
+    assertConflict(take(new Change.Builder().put(WEST, HOST)), 100);
+  }
+
+  private void assertWaitsFor(Call.Builder removal) {
+    CallId taken = take(new Change.Builder().put(WEST, HOST));
+    bench.run(1_000);
+    submit(removal);
+
+    Answer answer = bench.await(taken);
+    assertThat(answer.hasCommitted()).as("%s", answer).isTrue();
   }
 
   private void replaceOwner() {

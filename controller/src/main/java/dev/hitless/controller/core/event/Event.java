@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.hitless.controller.core.health.ClusterHealth;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.store.Store;
+import dev.hitless.policy.TenantId;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.TrailEntry;
@@ -11,6 +12,7 @@ import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.PeerMessage;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Something that happened outside the core. */
 public sealed interface Event {
@@ -60,6 +62,12 @@ public sealed interface Event {
       this(id, call, Long.MAX_VALUE);
     }
   }
+
+  /** A commit has been read here, or told to come again. It may be called much later, or never. */
+  record CommitHeard(Call call) implements Event {}
+
+  /** A commit of that token, which may change those tenants, was told to come again unread. */
+  record CommitUnread(String token, Predicate<TenantId> tenants) implements Event {}
 
   /** What an {@link Effect.Compute} returned, or the exception that it threw. */
   record Computed(long id, Object result) implements Event {}

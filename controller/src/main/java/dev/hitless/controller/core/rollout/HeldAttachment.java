@@ -6,6 +6,9 @@ import dev.hitless.policy.Policy;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
+import dev.hitless.protocol.PackedChanges;
+import dev.hitless.wire.ledger.PackedChange;
+import dev.hitless.wire.ledger.PackedEdit;
 import dev.hitless.wire.peer.RemovalQuery;
 import java.util.List;
 import java.util.Optional;
@@ -35,18 +38,29 @@ record HeldAttachment(TenantId holder, SwitchId switchId, int port, int vlan) {
     return Optional.empty();
   }
 
-  RemovalQuery asQuery() {
+  RemovalQuery.Builder asQuery() {
     return RemovalQuery.newBuilder()
         .setHolder(holder.value())
         .setSwitch(switchId.value())
         .setPort(port)
-        .setVlan(vlan)
-        .build();
+        .setVlan(vlan);
   }
 
   /** As far as the ledger knows. */
   boolean isKeptBy(Tenant tenant) {
     return isIn(tenant.committed()) && tenant.open().map(Wave::result).map(this::isIn).orElse(true);
+  }
+
+  boolean isGivenUpBy(PackedChange change) {
+    Optional<PackedEdit> edit =
+        change.getEditsList().stream()
+            .filter(each -> each.getSwitch().equals(switchId.value()))
+            .findFirst();
+    if (edit.filter(each -> isIn(PackedChanges.unpack(each.getPut()))).isPresent()) {
+      return false;
+    }
+    return change.getReplace()
+        || edit.filter(each -> isIn(PackedChanges.unpack(each.getDelete()))).isPresent();
   }
 
   boolean isIn(Policy policy) {

@@ -31,6 +31,12 @@ record LateCommits(LedgerReplica replica, AgentSessions sessions) {
               + " begun in time"
               + SEND_AGAIN);
 
+  private static final Answer DATED_BACK =
+      CallAnswers.undecided(
+          "the controller stood still when this commit may have arrived, so its deadline may have"
+              + " passed"
+              + SEND_AGAIN);
+
   /** How a commit ends. */
   sealed interface Ending {}
 
@@ -107,6 +113,8 @@ record LateCommits(LedgerReplica replica, AgentSessions sessions) {
       return new TurnAway(
           CallAnswers.undecided(
               "the deadline passed " + fault.get() + SEND_AGAIN + ", and see: hitless status"));
+    } else if (pendingCommit.call().getDatedBack()) {
+      return new TurnAway(DATED_BACK);
     } else if (forCause.isPresent()) {
       return new Refuse(forCause.get());
     } else if (pendingCommit.hasTimeForItsOwnWorkOnly()) {

@@ -235,10 +235,13 @@ final class PendingCommit {
     long onTheWayMs = call.getTimeoutUsedMs() > usualWayMs() ? call.getTimeoutUsedMs() : 0;
     long allowedMs = Math.max(1, (Integer.toUnsignedLong(call.getTimeoutMs()) + onTheWayMs) / 4);
     long spentMs = onTheWayMs + Math.min(nowMs.getAsLong(), deadlineMs()) - arrivedMs;
-    return early
-        ? -1
-        : allowedMs
-            - (spentMs - changeResolver.workedMs() - times.beginningMs() - waitedForCauseMs);
+    return early ? -1 : allowedMs - (spentMs - ownWorkMs() - waitedForCauseMs);
+  }
+
+  /** What any attempt would have taken. */
+  private long ownWorkMs() {
+    long askingMs = inquiry.isEmpty() ? 0 : inquiry.get().checkingMs(nowMs.getAsLong());
+    return changeResolver.workedMs() + times.beginningMs() + Math.min(askingMs, usualWayMs());
   }
 
   boolean hasLostTime() {

@@ -37,12 +37,20 @@ final class RemovalInquiries {
   static final class Inquiry {
     private final HeldAttachment about;
     private final Runnable onNews;
+    private final long beganMs;
     private Word word = Word.NONE;
     private long askMs;
+    private long firstWordMs = Long.MAX_VALUE;
 
-    private Inquiry(HeldAttachment about, Runnable onNews) {
+    private Inquiry(HeldAttachment about, long beganMs, Runnable onNews) {
+      this.beganMs = beganMs;
       this.about = about;
       this.onNews = onNews;
+    }
+
+    /** How long it took to be told, unless it was told to wait. */
+    long checkingMs(long nowMs) {
+      return word == Word.REMOVAL_EXPECTED ? 0 : Math.min(nowMs, firstWordMs) - beganMs;
     }
 
     Wait asWait() {
@@ -85,7 +93,7 @@ final class RemovalInquiries {
         taker
             .inquiry
             .filter(earlier -> earlier.about.equals(held.get()))
-            .orElseGet(() -> new Inquiry(held.get(), onNews));
+            .orElseGet(() -> new Inquiry(held.get(), out.nowMs(), onNews));
     taker.inquiry = Optional.of(inquiry);
     // Any longer, and a true conflict could end in a 503.
     if (inquiry.word == Word.UNKNOWN && timer.reached(taker.arrivedMs() + taker.quarterMs())) {
@@ -111,7 +119,8 @@ final class RemovalInquiries {
         PeerMessage.newBuilder()
             .setIncarnation(replica.incarnation())
             .setCallId(questions)
-            .setRemovalQuery(inquiry.about.asQuery()));
+            .setRemovalQuery(
+                inquiry.about.asQuery().setWaitedMs((int) (out.nowMs() - inquiry.beganMs))));
   }
 
   void onAnswer(PeerMessage answer) {
@@ -123,6 +132,7 @@ final class RemovalInquiries {
             case NO_REMOVAL -> Word.KEPT;
             case REMOVAL_UNKNOWN, UNRECOGNIZED -> Word.UNKNOWN;
           };
+      inquiry.firstWordMs = Math.min(inquiry.firstWordMs, out.nowMs());
       inquiry.askMs = out.nowMs() + ASK_AGAIN_MS;
       inquiry.onNews.run();
     }

@@ -22,7 +22,6 @@ import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.PeerMessage;
 import dev.hitless.wire.peer.RemovalQuery;
-import dev.hitless.wire.peer.RemovalState;
 import dev.hitless.wire.peer.RoomWanted;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -104,7 +103,7 @@ public final class Rollouts {
     capacityDemand = new CapacityDemand(out);
     holds = new CapacityHolds(out, coreSettings);
     inquiries = new RemovalInquiries(replica, peerMessenger, out);
-    removals = new ExpectedRemovals(out);
+    removals = new ExpectedRemovals(replica, peerMessenger, out);
     silentSwitchWaits = new SilentSwitchWaits(replica, sessions);
   }
 
@@ -169,23 +168,13 @@ public final class Rollouts {
     }
   }
 
-  /** One that comes to the wrong controller is asked again. */
-  public void onRemovalQuery(ReplyAddress asker, RemovalQuery query) {
-    var held = HeldAttachment.of(query);
-    if (replica.owns(held.holder())) {
-      Stream<PendingCommit> waiting =
-          Stream.ofNullable(active.get(held.holder())).flatMap(Rollout::undecided);
-      RemovalState state =
-          held.isKeptBy(replica.ledger().tenantOrUnborn(held.holder()))
-              ? removals.stateOf(held, replica.ledger().ownership().shardOf(held.holder()), waiting)
-              : RemovalState.REMOVAL_EXPECTED;
-      peerMessenger.send(
-          asker.controller(),
-          PeerMessage.newBuilder()
-              .setIncarnation(asker.incarnation())
-              .setCallId(asker.id().value())
-              .setRemovalState(state));
-    }
+  public HeardCommits heardCommits() {
+    return removals.heardCommits();
+  }
+
+  public void onRemovalQuery(ReplyAddress from, RemovalQuery query) {
+    Rollout holder = active.get(new TenantId(query.getHolder()));
+    removals.onQuery(from, query, Stream.ofNullable(holder).flatMap(Rollout::undecided).toList());
   }
 
   public void onRemovalState(PeerMessage answer) {

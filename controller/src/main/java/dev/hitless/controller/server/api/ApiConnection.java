@@ -1,5 +1,6 @@
 package dev.hitless.controller.server.api;
 
+import com.google.common.collect.Comparators;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import dev.hitless.trust.limit.Connection;
 import dev.hitless.trust.limit.ConnectionBudgets;
@@ -25,6 +26,12 @@ final class ApiConnection extends Connection {
 
   private final StallClock stalls;
   private long greetedAt;
+  private long lastDataTicks;
+
+  /** A reading of the stalls after which its socket has been empty. */
+  private volatile long emptyAt;
+
+  private boolean wasReading;
   private int calls;
   private long receivedWhileBackedUp;
   private long weight = 1;
@@ -53,6 +60,11 @@ final class ApiConnection extends Connection {
     return stalls.follow(greetedAt);
   }
 
+  /** As much of that stall as the latest request can have spent in this socket. */
+  Duration heldUpOf(Duration stall) {
+    return stall.isZero() ? stall : Comparators.min(stall, stalls.follow(emptyAt).get());
+  }
+
   /** No request is sent before the server has had its turn in the TLS handshake. */
   private final class FirstWrite extends ChannelOutboundHandlerAdapter {
     @Override
@@ -73,6 +85,11 @@ final class ApiConnection extends Connection {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    long foundEmptyAt = wasReading ? stalls.foundEmptyAfter(lastDataTicks) : 0;
+    if (foundEmptyAt > 0) {
+      emptyAt = foundEmptyAt;
+    }
+    lastDataTicks = stalls.ticks();
     receivedWhileBackedUp += ((ByteBuf) message).readableBytes();
     context.fireChannelRead(message);
   }
@@ -80,6 +97,7 @@ final class ApiConnection extends Connection {
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     context.fireChannelReadComplete();
+    wasReading = context.channel().config().isAutoRead();
     ChannelOutboundBuffer output = context.channel().unsafe().outboundBuffer();
     long unsent = output == null ? 0 : output.totalPendingWriteBytes();
     // A large answer has its call's room. Only what more input has caused is counted here.

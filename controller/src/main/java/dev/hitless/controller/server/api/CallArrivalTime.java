@@ -7,18 +7,29 @@ import java.time.Duration;
  * shows a stall. Its time-out counts from then.
  */
 public final class CallArrivalTime {
-  private static final ScopedValue<Long> NANOS = ScopedValue.newInstance();
+  private record Arrival(long nanos, boolean isDatedBack) {}
+
+  private static final ScopedValue<Arrival> ARRIVAL = ScopedValue.newInstance();
 
   private CallArrivalTime() {}
 
-  /** The work, for a call that arrived then, to be run on any thread. */
-  static Runnable at(long nanos, Runnable work) {
-    return () -> ScopedValue.where(NANOS, nanos).run(work);
+  /**
+   * The work, for a call that was read then and may have lain unread before, to be run on any
+   * thread.
+   */
+  static Runnable at(long readNanos, Duration heldUp, Runnable work) {
+    var arrival = new Arrival(readNanos - heldUp.toNanos(), heldUp.isPositive());
+    return () -> ScopedValue.where(ARRIVAL, arrival).run(work);
   }
 
   /** Outside a call, it is the present. */
   public static long nanos() {
-    return NANOS.orElse(System.nanoTime());
+    return ARRIVAL.isBound() ? ARRIVAL.get().nanos() : System.nanoTime();
+  }
+
+  /** Whether it may well have arrived later than that. */
+  public static boolean isDatedBack() {
+    return ARRIVAL.isBound() && ARRIVAL.get().isDatedBack();
   }
 
   public static Duration leftOf(Duration timeout) {

@@ -37,6 +37,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -79,6 +80,7 @@ public final class CallExecutor {
   private final AuditLog audit;
   private final AgreedTime agreedTime;
   private final MeterRegistry meters;
+  private volatile Consumer<Principal> onUnreadCommit = _ -> {};
 
   /** {@code catchUp} blocks until the tokens are up to date, or throws a ProblemException. */
   public CallExecutor(
@@ -95,6 +97,11 @@ public final class CallExecutor {
     this.tokens = new TokenCheck(tokens, catchUp, ClockSample::now);
     this.audit = audit;
     this.meters = meters;
+  }
+
+  /** The listener gets the caller of each commit that is told to come again before it is read. */
+  public void onUnreadCommit(Consumer<Principal> listener) {
+    onUnreadCommit = listener;
   }
 
   TokenCheck tokens() {
@@ -141,7 +148,10 @@ public final class CallExecutor {
         () -> reply(endpoint, call, apiTransport, RequestId.within(call.headers(), answer));
     Runnable serve =
         CallArrivalTime.at(
-            arrivedNanos - (endpoint.permission().changes() ? stalled.get().toNanos() : 0),
+            arrivedNanos,
+            endpoint.permission().changes()
+                ? call.connection().heldUpOf(stalled.get())
+                : Duration.ZERO,
             CallDeadline.of(call.headers(), stalled, agreedTime, reply));
     working.incrementAndGet();
     call.work(workOf(endpoint), () -> largeAnswers.within(caller.secretHash(), serve))
@@ -427,6 +437,9 @@ public final class CallExecutor {
   CompletableFuture<?> turnedAway(
       ApiMethod<?, ?> endpoint, Caller caller, String tenant, Problem problem) {
     counted(endpoint, problem);
+    if (endpoint.isCommit() && problem.getRetryAfterMs() > 0) {
+      onUnreadCommit.accept(caller.principal());
+    }
     if (isDenial(problem)) {
       CompletableFuture<Boolean> written =
           audit.denied(

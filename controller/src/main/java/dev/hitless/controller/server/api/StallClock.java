@@ -33,6 +33,8 @@ final class StallClock {
 
   private ClockSample last;
   private long readings;
+  private long ticks;
+  private long readingAtTickBeforeLast;
 
   StallClock(Supplier<ClockSample> clock) {
     this.clock = clock;
@@ -41,6 +43,8 @@ final class StallClock {
 
   /** On the network thread, every {@link #TICK}. */
   synchronized void tick() {
+    ticks++;
+    readingAtTickBeforeLast = readingsAtRecentTicks.getLast();
     readingsAtRecentTicks.add(read());
     if (readingsAtRecentTicks.size() > TICKS_TO_CATCH_UP) {
       readingsAtRecentTicks.remove();
@@ -58,6 +62,18 @@ final class StallClock {
       stalls.add(new Stall(readings, length));
     }
     return readings;
+  }
+
+  synchronized long ticks() {
+    return ticks;
+  }
+
+  /**
+   * The newest reading after which a socket was found empty, if nothing has come from it since
+   * {@link #ticks} had that value. It is 0 if the thread may not have looked at it again.
+   */
+  synchronized long foundEmptyAfter(long lastDataTicks) {
+    return ticks - lastDataTicks >= 2 ? readingAtTickBeforeLast : 0;
   }
 
   /**

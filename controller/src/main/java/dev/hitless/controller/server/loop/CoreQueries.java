@@ -64,6 +64,11 @@ public final class CoreQueries {
     return coreLoop.agreedTime;
   }
 
+  /** Sends an event that the core doesn't answer. */
+  public void tell(Event event) {
+    coreLoop.post(event);
+  }
+
   /** Sends an event that the core answers. */
   public Answer ask(Function<CallId, Event> question, Duration patience) {
     return ask(question, answer -> await(answer, patience));

@@ -20,6 +20,7 @@ import dev.hitless.controller.server.service.AuditRecovery;
 import dev.hitless.controller.server.service.AuditReplication;
 import dev.hitless.controller.server.service.BackupFolder;
 import dev.hitless.controller.server.service.CertificateExpiries;
+import dev.hitless.controller.server.service.CommitNotices;
 import dev.hitless.controller.server.service.FirstAdminWatch;
 import dev.hitless.controller.server.service.FullTrackers;
 import dev.hitless.controller.server.service.LocalQueries;
@@ -213,6 +214,7 @@ public final class ControllerServer implements AutoCloseable {
             audit,
             coreQueries.agreedTime(),
             metricsPage.meters());
+    callExecutor.onUnreadCommit(new CommitNotices(coreQueries::tell)::onUnread);
     addGauges(metricsPage, parts, credentials, audit);
     var content =
         new ApiServer.Content(

@@ -51,12 +51,14 @@ final class CommitHandler {
   private final CoreQueries coreQueries;
   private final CommitTimes times;
   private final Readiness readiness;
+  private final CommitNotices notices;
   private final SingleFlight<Integer> currentLevel;
 
   CommitHandler(CoreQueries coreQueries, CommitTimes times, Readiness readiness) {
     this.coreQueries = coreQueries;
     this.times = times;
     this.readiness = readiness;
+    notices = new CommitNotices(coreQueries::tell);
     currentLevel = new SingleFlight<>(() -> coreQueries.read(ledger -> ledger.ownership().level()));
   }
 
@@ -68,7 +70,7 @@ final class CommitHandler {
     Call call = request.getValidateOnly() ? unnamed : AuditedCall.withCaller(unnamed);
     long mostListed =
         request.hasMostListed() ? Integer.toUnsignedLong(request.getMostListed()) : Long.MAX_VALUE;
-    return () -> commit(caller, call, began, mostListed);
+    return notices.around(call, () -> commit(caller, call, began, mostListed));
   }
 
   /** A refusal for the level is final, so it can't rest on a replica that may be behind. */

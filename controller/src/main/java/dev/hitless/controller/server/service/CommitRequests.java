@@ -66,6 +66,7 @@ final class CommitRequests {
         about(request.getTenant(), requestId)
             .setKind(request.getValidateOnly() ? Call.Kind.VALIDATE : Call.Kind.COMMIT)
             .setTimeoutMs(timeoutMs(request))
+            .setDatedBack(CallArrivalTime.isDatedBack())
             .setTimed(request.getTimed())
             .setIsolateSilent(request.getIsolateSilent())
             .setTokenKey(caller.tokenKey())

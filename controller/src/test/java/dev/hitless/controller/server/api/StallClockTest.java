@@ -40,6 +40,19 @@ class StallClockTest {
   }
 
   @Test
+  void whatComesFromASocketThatHasBeenEmptySinceTheStallHasNot() {
+    run(5);
+    long lastData = stalls.ticks();
+    stand(2_000);
+    run(1);
+    assertThat(stalls.follow(stalls.foundEmptyAfter(lastData)).get()).isPositive();
+
+    run(1);
+    assertThat(stalls.follow(stalls.foundEmptyAfter(lastData)).get()).isZero();
+    assertThat(stalls.follow(stalls.foundEmptyAfter(stalls.ticks() - 1)).get()).isPositive();
+  }
+
+  @Test
   void aSecondStallDoesNotHideTheFirst() {
     stand(10_000);
     stalls.tick();

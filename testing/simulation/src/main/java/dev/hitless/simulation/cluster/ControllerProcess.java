@@ -10,6 +10,7 @@ import dev.hitless.controller.core.event.Event;
 import dev.hitless.controller.core.event.StreamId;
 import dev.hitless.controller.core.health.CoreProgress;
 import dev.hitless.controller.core.health.HealthReadings;
+import dev.hitless.controller.core.rollout.HeardCommits;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.simulation.cluster.Tripwire.Moment;
 import dev.hitless.simulation.engine.Check;
@@ -144,7 +145,11 @@ public final class ControllerProcess {
         () -> {
           var id = new CallId(++lastId);
           callers.put(id, caller);
-          deliver(request.apply(id));
+          Event event = request.apply(id);
+          if (event instanceof Event.Called called && HeardCommits.mayRemove(called.call())) {
+            deliver(new Event.CommitHeard(called.call()));
+          }
+          deliver(event);
         });
   }
 
