@@ -134,6 +134,11 @@ final class RatisStateMachine extends BaseStateMachine {
     int cost = content.size() + ENTRY_OVERHEAD_BYTES;
     folder.syncThrough(entry.getIndex()).join();
     if (awaitRoom(cost)) {
+      boolean isOwn = entryBatcher.packed(parcel.getOrigin(), parcel.getIncarnation());
+      // The author of a record has read all that already.
+      if (!isOwn) {
+        driver.readAhead(parcel);
+      }
       driver.apply(
           new LogPosition(entry.getTerm(), entry.getIndex()),
           parcel,
@@ -141,7 +146,7 @@ final class RatisStateMachine extends BaseStateMachine {
             room.release(cost);
             snapshotter.countApplied(cost);
           });
-      if (entryBatcher.packed(parcel.getOrigin(), parcel.getIncarnation())) {
+      if (isOwn) {
         localMemberState.onOwnParcelCommitted(parcel.getSequence());
       }
     }

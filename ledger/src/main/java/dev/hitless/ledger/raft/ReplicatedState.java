@@ -1,5 +1,6 @@
 package dev.hitless.ledger.raft;
 
+import com.google.protobuf.ByteString;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.ClusterId;
 import java.util.Optional;
@@ -14,6 +15,12 @@ public interface ReplicatedState {
    * with a new store, after a snapshot was installed. Keys that start with 0xFF are the log's.
    */
   void restore(Store store);
+
+  /**
+   * Comes on another thread, for a record that is about to be applied, so that its reads of the
+   * store can be done there. It may come for a repeat, and not at all for a large record.
+   */
+  default void readAhead(ByteString record) {}
 
   /** Applies a committed record, writing to the store what a later restore needs. */
   void apply(byte[] record);

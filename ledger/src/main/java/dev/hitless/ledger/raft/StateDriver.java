@@ -76,6 +76,11 @@ final class StateDriver {
         });
   }
 
+  /** Unlike the others, it does its work on the caller's thread. */
+  void readAhead(Parcel parcel) {
+    parcel.getRecordsList().forEach(state::readAhead);
+  }
+
   void apply(LogPosition position, Parcel parcel, Runnable afterwards) {
     run(
         "applying entry " + position.index(),

@@ -732,6 +732,10 @@ public final class Ledger {
     return archive;
   }
 
+  public ReadAhead readAhead() {
+    return tenants.readAhead();
+  }
+
   public Optional<Tenant> tenant(TenantId id) {
     return tenants.find(id);
   }

@@ -24,6 +24,8 @@ import java.util.function.Supplier;
  * Reads and writes tenants in the store, where a tenant's slices come just before the rest of it.
  */
 record StoredTenants(Store store, Archive archive, Supplier<Fabric> fabric) {
+  record StoredSlice(SwitchId on, Slice slice, Version changedAt) {}
+
   /** All but its policies. */
   Optional<StoredTenant> header(TenantId id) {
     return Optional.ofNullable(store.get(Keys.tenant(id)))
@@ -43,16 +45,27 @@ record StoredTenants(Store store, Archive archive, Supplier<Fabric> fabric) {
   }
 
   Policy committed(TenantId id, StoredTenant header) {
-    var policy = new Policy.Builder();
+    return policyOf(slices(id), header);
+  }
+
+  /** Of its committed policy. Any thread. */
+  List<StoredSlice> slices(TenantId id) {
+    var slices = new ArrayList<StoredSlice>();
     byte[] prefix = Keys.slices(id);
     store.scan(
         prefix,
         Keys.tenant(id),
-        (key, value) -> {
-          addSlice(
-              policy, new String(key, prefix.length, key.length - prefix.length, UTF_8), value);
-          return true;
-        });
+        (key, value) ->
+            slices.add(
+                decode(new String(key, prefix.length, key.length - prefix.length, UTF_8), value)));
+    return slices;
+  }
+
+  Policy policyOf(List<StoredSlice> slices, StoredTenant header) {
+    var policy = new Policy.Builder();
+    for (StoredSlice each : slices) {
+      policy.add(fabric.get().require(each.on()).id(), each.slice(), each.changedAt());
+    }
     return policy.build(versionOf(header));
   }
 
@@ -60,11 +73,10 @@ record StoredTenants(Store store, Archive archive, Supplier<Fabric> fabric) {
     return new Version(header.getLiveList().getLast());
   }
 
-  private void addSlice(Policy.Builder policy, String switchName, byte[] value) {
+  private static StoredSlice decode(String switchName, byte[] value) {
     var bytes = ByteBuffer.wrap(value);
     var changedAt = new Version(bytes.getInt());
-    policy.add(
-        fabric.get().require(new SwitchId(switchName)).id(), Slice.fromBytes(bytes), changedAt);
+    return new StoredSlice(new SwitchId(switchName), Slice.fromBytes(bytes), changedAt);
   }
 
   /** Its older live versions are rebuilt from the history. */
@@ -97,7 +109,7 @@ record StoredTenants(Store store, Archive archive, Supplier<Fabric> fabric) {
 
   /** Reads every policy, and needs no index. */
   void forEach(Consumer<Tenant> visitor) {
-    var committed = new Policy.Builder[] {new Policy.Builder()};
+    var slices = new ArrayList<StoredSlice>();
     store.scan(
         Keys.TENANTS,
         Keys.end(Keys.TENANTS),
@@ -106,11 +118,11 @@ record StoredTenants(Store store, Archive archive, Supplier<Fabric> fabric) {
           int gap = name.indexOf(' ');
           if (name.endsWith(Keys.NO_SWITCH)) {
             StoredTenant header = Keys.parse(StoredTenant.parser(), value);
-            Policy policy = committed[0].build(versionOf(header));
+            Policy policy = policyOf(slices, header);
             visitor.accept(whole(new TenantId(name.substring(0, gap)), header, policy));
-            committed[0] = new Policy.Builder();
+            slices.clear();
           } else {
-            addSlice(committed[0], name.substring(gap + 1), value);
+            slices.add(decode(name.substring(gap + 1), value));
           }
           return true;
         });

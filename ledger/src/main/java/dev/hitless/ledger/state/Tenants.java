@@ -136,6 +136,10 @@ final class Tenants {
         Collections2.transform(unfinishedNames, id -> requireNonNull(unfinishedByName.get(id))));
   }
 
+  ReadAhead readAhead() {
+    return finished.readAhead;
+  }
+
   Optional<Tenant> findUnfinished(TenantNumber number) {
     return Optional.ofNullable(unfinishedByNumber.get(number));
   }
@@ -379,7 +383,7 @@ final class Tenants {
       unfinishedByNumber.put(tenant.number(), tenant);
       if (unfinishedByName.put(tenant.id(), tenant) == null) {
         unfinishedNames.add(tenant.id());
-        finished.remove(tenant.id());
+        finished.release(tenant);
       }
     } else {
       unfinishedByNumber.remove(tenant.number());

@@ -56,6 +56,7 @@ public final class RocksStore implements Store, AutoCloseable {
 
   private boolean closed;
   private final UnwrittenValues unwritten = new UnwrittenValues();
+  private final ReadAheadValues readAhead = new ReadAheadValues();
   private final AtomicBoolean isWriteDue = new AtomicBoolean();
   private volatile @Nullable Throwable failure;
 
@@ -97,23 +98,37 @@ public final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
+    return readAhead.find(key) instanceof ReadAheadValues.Entry early ? early.value : read(key);
+  }
+
+  @Override
+  public void readAhead(byte[] key) {
+    readAhead.read(key, this::read);
+  }
+
+  private byte @Nullable [] read(byte[] key) {
     UnwrittenValues.Write recent = unwritten.find(key);
     return recent != null ? recent.value() : query("read", () -> database.get(key));
   }
 
   @Override
   public void put(byte[] key, byte[] value) {
-    unwritten.add(key, () -> value);
+    write(key, () -> value);
   }
 
   @Override
   public void putLazily(byte[] key, Supplier<byte[]> value) {
-    unwritten.add(key, value);
+    write(key, value);
   }
 
   @Override
   public void delete(byte[] key) {
-    unwritten.add(key, null);
+    write(key, null);
+  }
+
+  private void write(byte[] key, @Nullable Supplier<byte[]> value) {
+    unwritten.add(key, value);
+    readAhead.onWritten(key);
   }
 
   @Override

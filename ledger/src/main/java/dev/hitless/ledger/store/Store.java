@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public interface Store {
   byte @Nullable [] get(byte[] key);
 
+  /** Has the calling thread do the work of a {@link #get} that is to come soon. */
+  default void readAhead(byte[] key) {}
+
   void put(byte[] key, byte[] value);
 
   /** For a value that takes time to encode. Any thread may ask for it, any number of times. */

@@ -131,6 +131,20 @@ abstract class OneSwitchLedger {
         record(tenant, record -> record.setProgress(Progress.newBuilder().addCollect(version))));
   }
 
+  /** Commits that policy, and leaves its owner nothing to do. */
+  void settle(TenantId id, Slice policy) {
+    int before = ledger.tenantOrUnborn(id).version().value();
+    commit(id, "r" + before, policy);
+    collect(id, before);
+    var done =
+        Progress.newBuilder()
+            .addConfirmed(LEAF.value())
+            .setInForce(before + 1)
+            .setCollected(before + 1);
+    ledger.apply(record(id, record -> record.setProgress(done)));
+    assertThat(ledger.unfinishedTenants()).isEmpty();
+  }
+
   /** Has the ledger's one controller time that many ticks. */
   void age(long ms, Retention retention) {
     for (long until = ledger.ageMs() + ms; ledger.ageMs() < until; ) {

@@ -7,7 +7,6 @@ import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.TenantId;
-import dev.hitless.wire.ledger.Progress;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
@@ -116,18 +115,5 @@ class StoredIndexTest extends OneSwitchLedger {
     for (int each = 0; each < OTHERS; each++) {
       settle(new TenantId("other-" + each), rules(1, until));
     }
-  }
-
-  private void settle(TenantId id, Slice policy) {
-    int before = ledger.tenantOrUnborn(id).version().value();
-    commit(id, "r" + before, policy);
-    collect(id, before);
-    var done =
-        Progress.newBuilder()
-            .addConfirmed(LEAF.value())
-            .setInForce(before + 1)
-            .setCollected(before + 1);
-    ledger.apply(record(id, record -> record.setProgress(done)));
-    assertThat(ledger.unfinishedTenants()).isEmpty();
   }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,6 +42,28 @@ class RocksStoreTest {
           }
         }
       }
+    }
+  }
+
+  @Test
+  void aValueThatAnotherThreadReadsAheadIsNeverOutOfDate() {
+    try (var store = RocksStore.open(root.resolve("store"))) {
+      byte[] key = {1};
+      var reads =
+          CompletableFuture.runAsync(
+              () -> IntStream.range(0, 500_000).forEach(_ -> store.readAhead(key)));
+      for (int count = 0; count < 100 || !reads.isDone(); count++) {
+        byte[] value = count % 3 == 0 ? null : Ints.toByteArray(count);
+        store.readAhead(key);
+        if (value == null) {
+          store.delete(key);
+        } else {
+          store.put(key, value);
+        }
+        store.endBatch();
+        assertThat(store.get(key)).isEqualTo(value);
+      }
+      reads.join();
     }
   }
 

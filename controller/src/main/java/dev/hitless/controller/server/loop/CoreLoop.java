@@ -7,6 +7,7 @@ import dev.hitless.controller.core.health.ClusterHealth;
 import dev.hitless.controller.core.health.CoreProgress;
 import dev.hitless.controller.core.queue.CallMemoryPool;
 import dev.hitless.controller.server.api.AgreedTime;
+import dev.hitless.ledger.state.ReadAhead;
 import dev.hitless.wire.peer.Call;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -59,6 +60,7 @@ public final class CoreLoop implements Executor, AutoCloseable {
 
   private final Inbox inbox = new Inbox();
   private final CallLines newCalls = new CallLines(System::nanoTime);
+  private final CallReadAhead callReadAhead = new CallReadAhead();
   private final long startNanos = System.nanoTime();
   final AgreedTime agreedTime = new AgreedTime();
   private final Controller core;
@@ -106,8 +108,17 @@ public final class CoreLoop implements Executor, AutoCloseable {
     boolean isLookup = call.getKind() != Call.Kind.COMMIT && call.getKind() != Call.Kind.VALIDATE;
     var line = new CallLines.Name(CallMemoryPool.tokenOf(call), isLookup);
     boolean isTaken = newCalls.offer(line, call.getTenant(), identity, delivery);
+    // An idle deciding thread would get there first.
+    if (isTaken && backlog() > 1) {
+      callReadAhead.offer(call);
+    }
     inbox.wakeUp();
     return isTaken;
+  }
+
+  /** Whenever the core has a new ledger. */
+  public void readCallsAhead(ReadAhead ledger) {
+    callReadAhead.follow(ledger);
   }
 
   /** Whether a commit of that token would wait too long, whichever its tenant is. */

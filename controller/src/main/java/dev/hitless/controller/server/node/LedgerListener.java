@@ -2,6 +2,7 @@ package dev.hitless.controller.server.node;
 
 import static java.util.stream.Collectors.toMap;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Event;
@@ -15,7 +16,9 @@ import dev.hitless.controller.server.stream.ConnectedAgents;
 import dev.hitless.ledger.raft.ReplicatedState;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.state.LedgerRecords;
 import dev.hitless.ledger.state.Quarantines;
+import dev.hitless.ledger.state.ReadAhead;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.ClusterId;
 import dev.hitless.protocol.FormatLevel;
@@ -28,6 +31,7 @@ import dev.hitless.wire.ledger.UnprovenStart;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /** Hands what the log delivers to the core, and keeps up what other threads need of the ledger. */
@@ -48,6 +52,7 @@ final class LedgerListener implements ReplicatedState {
   private long adminRevision;
   private long startRevision;
   private volatile int level;
+  private volatile @Nullable ReadAhead readAhead;
 
   LedgerListener(
       CoreLoop coreLoop,
@@ -73,9 +78,23 @@ final class LedgerListener implements ReplicatedState {
   @Override
   public void restore(Store store) {
     coreLoop.deliver(new Event.Restored(store));
+    readAhead = coreLoop.core().ledger().readAhead();
+    coreLoop.readCallsAhead(readAhead);
     cluster = coreLoop.core().ledger().clusterId();
     readiness.setLevel(coreLoop.core().ledger().ownership().level());
     followSettings();
+  }
+
+  @Override
+  public void readAhead(ByteString record) {
+    try {
+      if (readAhead instanceof ReadAhead present) {
+        present.forRecord(LedgerRecords.read(record).getTenant());
+      }
+    } catch (RuntimeException e) {
+      // The store has been replaced, or else the deciding thread will meet the same fault.
+      logger.debug("could not read a record's tenant ahead", e);
+    }
   }
 
   @Override
