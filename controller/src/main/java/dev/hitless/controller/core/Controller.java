@@ -114,7 +114,8 @@ public final class Controller {
     requestRouter = new RequestRouter(replica, agentSessions, peerMessenger, out, coreSettings);
     rollouts = new Rollouts(replica, agentSessions, peerMessenger, jobScheduler, out, coreSettings);
     reconciler = new Reconciler(replica, agentSessions, out, coreSettings, rollouts);
-    suspectSliceRecorder = new SuspectSliceRecorder(replica, agentSessions, out);
+    suspectSliceRecorder =
+        new SuspectSliceRecorder(replica, agentSessions, out, reconciler::isBeingRefilled);
     underlay = new Underlay(replica, agentSessions, peerMessenger, jobScheduler, out, coreSettings);
     isolator = new Isolator(replica, agentSessions, out, underlay);
     administrator =

@@ -27,7 +27,9 @@ class RebuildTest {
   private static final SwitchId CORE = new SwitchId("core");
 
   private final Bench bench =
-      new Bench(new Fabric.Builder().add(CORE, TENANTS * RULES, false).build());
+      new Bench(
+          new Fabric.Builder().add(CORE, TENANTS * RULES, false).build(),
+          MassRefillTest.withRefillRate(500_000));
   private Map<Integer, LiveSlice> whole = Map.of();
 
   @BeforeEach

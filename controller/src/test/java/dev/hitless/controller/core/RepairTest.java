@@ -3,7 +3,6 @@ package dev.hitless.controller.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CoreCounters;
-import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.event.Event;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.LiveSlice;
@@ -115,21 +114,7 @@ class RepairTest extends ThreeSwitches {
 
   @Test
   void aRepairOutlivesAStallOfTheLedger() {
-    CoreSettings usual = CoreSettings.DEFAULT;
-    var slowRefill =
-        new CoreSettings(
-            usual.shardCount(),
-            usual.silenceMs(),
-            usual.graceMs(),
-            usual.repairEntriesPerSecond(),
-            4,
-            usual.queuedCalls(),
-            usual.fewEdges(),
-            usual.window(),
-            usual.retention(),
-            usual.restoreMargin(),
-            usual.inlineSteps());
-    var slow = new Bench(Bench.oneSwitch(), slowRefill, 0);
+    var slow = new Bench(Bench.oneSwitch(), MassRefillTest.withRefillRate(4), 0);
     Change change = new Change.Builder().put(Bench.LEAF, rule(1)).build(false);
     for (int i = 0; i < 20; i++) {
       var call = Bench.commitOf(new TenantId("t" + i), "r", change, Stage.COLLECTED);

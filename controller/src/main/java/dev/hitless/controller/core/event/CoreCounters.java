@@ -54,6 +54,7 @@ public final class CoreCounters {
     SHARDS_LISTED("Shards of a switch whose digests were read tenant by tenant"),
     TENANTS_RESTORED("Tenants that a restore took back to the ledger's policy"),
     SLICES_WITHDRAWN("Slices that a restore had to remove before it could write the ledger's"),
+    ROLLOUTS_ADVANCED("Times that what a tenant has under way was looked at"),
     SLICES_SUSPECTED("Slices taken up for repair"),
     ENTRIES_SENT_WHOLE("Rules and attachments sent in whole slices, and not as differences");
 

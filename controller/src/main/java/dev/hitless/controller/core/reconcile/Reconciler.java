@@ -36,7 +36,7 @@ import java.util.stream.IntStream;
  * lacks most of its slices or many, which is an outage, under the refill rate.
  */
 public final class Reconciler {
-  /** Listing waits while this many repairs are queued. */
+  /** Listing waits while this many repairs are queued. The ledger's size bounds the refills. */
   private static final int MAX_QUEUED = 50_000;
 
   private static final int MAX_LISTINGS = 16;
@@ -46,6 +46,9 @@ public final class Reconciler {
 
   /** So many missing slices are an outage too, as when a refill has been broken off. */
   private static final int MANY_SLICES = 32;
+
+  /** With more visits than this, their ends are no longer looked for at every flush. */
+  private static final int VISITS_CHECKED_PER_MS = 32;
 
   /**
    * A switch that is being listed or refilled. To list those shards again would double the work.
@@ -71,7 +74,9 @@ public final class Reconciler {
   private final Map<SwitchId, Integer> unansweredRemovals = new HashMap<>();
   private final RepairQueue repairs;
   private final RepairQueue refills;
+  private final RefillGate gate;
   private long lastFlushMs;
+  private long nextCheckMs;
 
   public Reconciler(
       LedgerReplica replica,
@@ -83,8 +88,13 @@ public final class Reconciler {
     this.sessions = sessions;
     this.out = out;
     this.rollouts = rollouts;
-    repairs = new RepairQueue(coreSettings.repairEntriesPerSecond());
-    refills = new RepairQueue(coreSettings.refillEntriesPerSecond());
+    gate = new RefillGate(replica, sessions, out);
+    repairs =
+        new RepairQueue(
+            sessions, out, coreSettings.repairEntriesPerSecond(), _ -> true, this::start);
+    refills =
+        new RepairQueue(
+            sessions, out, coreSettings.refillEntriesPerSecond(), gate::admits, this::start);
   }
 
   public int queuedRepairs() {
@@ -93,6 +103,11 @@ public final class Reconciler {
 
   public int differingSwitches() {
     return toList.size() + visits.size() + repairs.switchCount();
+  }
+
+  /** Whether the switch takes its refill as it comes, so that nobody need do anything for it. */
+  public boolean isBeingRefilled(SwitchId id) {
+    return refills.isAdvancing(id) && gate.isClear(id);
   }
 
   public void onFindings(SurveyScheduler.Findings findings) {
@@ -113,7 +128,7 @@ public final class Reconciler {
       toList.remove(id);
     } else if (sessions.suspectSlices().hasFirmSign(id)
         && differing.stream().allMatch(shard -> findings.digests().get(shard) == 0)
-        && queuedRepairs() < MAX_QUEUED) {
+        && repairs.size() < MAX_QUEUED) {
       // A listing would be empty, and its answer would wait behind all of a busy controller's work.
       toList.remove(id);
       visit(id, differing);
@@ -130,21 +145,23 @@ public final class Reconciler {
     long elapsedMs = out.nowMs() - lastFlushMs;
     lastFlushMs = out.nowMs();
     for (int started = 0;
-        started < MAX_LISTINGS
-            && queuedRepairs() < MAX_QUEUED
-            && !toList.isEmpty()
-            && elapsedMs > 0;
+        started < MAX_LISTINGS && repairs.size() < MAX_QUEUED && !toList.isEmpty() && elapsedMs > 0;
         started++) {
       var next = toList.pollFirstEntry();
       list(next.getKey(), next.getValue());
     }
-    if (queuedRepairs() > 0) {
+    // No rollout writes while the ledger is in doubt, so repairs would only pile up there.
+    if (queuedRepairs() > 0 && !sessions.doubtsLedger()) {
       double share =
           Math.max(1.0, replica.ownedShards().size()) / replica.ledger().ownership().shardCount();
-      refills.release(elapsedMs, share, this::start);
-      repairs.release(elapsedMs, share, this::start);
+      refills.release(elapsedMs, share);
+      repairs.release(elapsedMs, share);
     }
-    visits.entrySet().removeIf(each -> endIfOver(each.getKey(), each.getValue()));
+    if (out.nowMs() >= nextCheckMs) {
+      nextCheckMs = out.nowMs() + visits.size() / VISITS_CHECKED_PER_MS;
+      visits.entrySet().removeIf(each -> endIfOver(each.getKey(), each.getValue()));
+      gate.forgetPlaced();
+    }
     for (SwitchId id : List.copyOf(withMoreStrays)) {
       if (repairsUnderWay(id) == 0) {
         withMoreStrays.remove(id);
@@ -219,9 +236,6 @@ public final class Reconciler {
     Ledger ledger = replica.ledger();
     var listed = new HashMap<TenantNumber, Long>();
     int shardCount = ledger.ownership().shardCount();
-    // A switch that keeps listing differences would otherwise be first in line for ever.
-    repairs.sendToBack(id);
-    refills.sendToBack(id);
     int straysAllowed = MAX_STRAYS_AT_ONCE - repairsUnderWay(id);
     for (int i = 0; i < Math.min(list.getTenantsCount(), list.getDigestsCount()); i++) {
       var number = new TenantNumber(list.getTenants(i));
@@ -232,7 +246,7 @@ public final class Reconciler {
           return;
         }
         if (expected != list.getDigests(i)) {
-          enqueue(repairs, id, new Repair(number, false));
+          enqueue(repairs, id, number, false);
         }
       }
     }
@@ -248,7 +262,7 @@ public final class Reconciler {
     // Commits may have put a few slices on a blank switch before it was listed.
     RepairQueue queue =
         2 * missing.size() > owned.size() || missing.size() >= MANY_SLICES ? refills : repairs;
-    missing.forEach(number -> enqueue(queue, id, new Repair(number, true)));
+    missing.forEach(number -> enqueue(queue, id, number, true));
     sessions
         .suspectSlices()
         .onListed(
@@ -260,31 +274,32 @@ public final class Reconciler {
   }
 
   /** A slice that has yet to get a write may differ for that reason alone. */
-  private void enqueue(RepairQueue queue, SwitchId id, Repair repair) {
-    queue.add(id, repair);
+  private void enqueue(RepairQueue queue, SwitchId id, TenantNumber number, boolean missing) {
     Ledger ledger = replica.ledger();
-    TenantNumber number = repair.tenant();
     boolean lacksCommitted =
-        repair.missing()
+        missing
             && ledger
                 .unfinishedTenant(number)
                 .filter(tenant -> tenant.committed().sliceOn(id).isEmpty())
                 .isEmpty();
-    if (lacksCommitted
-        || ledger
-            .nameOf(number)
-            .filter(
-                name ->
-                    sessions.suspectSlices().mayHaveDrifted(id, number)
-                        || !rollouts.awaitsWrite(name, id))
-            .isPresent()) {
+    boolean firm =
+        lacksCommitted
+            || ledger
+                .nameOf(number)
+                .filter(
+                    name ->
+                        sessions.suspectSlices().mayHaveDrifted(id, number)
+                            || !rollouts.awaitsWrite(name, id))
+                .isPresent();
+    if (firm) {
       sessions.suspectSlices().onWrong(id, number);
     }
+    queue.add(id, new Repair(number, missing, firm));
   }
 
   /** Returns the number of entries that it sends. */
   private int start(SwitchId id, Repair repair) {
-    if (!sessions.reaches(id)
+    if ((repair.firm() && !sessions.suspectSlices().isWrong(id, repair.tenant()))
         || !replica.owns(repair.tenant().shard(replica.ledger().ownership().shardCount()))) {
       return 0;
     }

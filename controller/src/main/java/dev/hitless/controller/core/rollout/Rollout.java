@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -83,7 +84,7 @@ final class Rollout {
   /** What that proposal does to the wave. */
   private Optional<WaveStep> proposed = Optional.empty();
 
-  /** {@code onNews} asks for {@link #advance} to be called soon. */
+  /** {@code onNews} asks for {@link #advance} to be called soon, and {@code wakeAt} at a time. */
   Rollout(
       LedgerReplica replica,
       AgentSessions sessions,
@@ -97,7 +98,8 @@ final class Rollout {
       CapacityHolds holds,
       RemovalInquiries inquiries,
       ExpectedRemovals removals,
-      Runnable onNews) {
+      Runnable onNews,
+      LongConsumer wakeAt) {
     this.replica = replica;
     this.sessions = sessions;
     this.peerMessenger = peerMessenger;
@@ -105,7 +107,7 @@ final class Rollout {
     this.coreSettings = coreSettings;
     this.tenant = tenant;
     this.onNews = onNews;
-    timer = new WakeUpTimer(out);
+    timer = new WakeUpTimer(out, wakeAt);
     sliceWriter = new SliceWriter(replica, sessions, out, coreSettings, timer, tenant, onNews);
     collector =
         new VersionCollector(
@@ -498,8 +500,9 @@ final class Rollout {
         .flatMap(pendingCommit -> pendingCommit.waitsFor().heldFor());
   }
 
-  long dueMs() {
-    return timer.dueMs();
+  /** After each advance. Returns when the next is due. */
+  long settleTimer() {
+    return timer.settle();
   }
 
   boolean isDue() {
@@ -515,13 +518,23 @@ final class Rollout {
 
   /** Whether it has nothing to do until the time of its old versions is up. */
   boolean isResting() {
-    return proposal == null
-        && pendingCommits.size() == 0
-        && waiters.size() == 0
+    return hasNoCalls()
         && !sessions.quarantines().isHeld()
         && tenant.awaitsOnlyPackets()
         && collector.isResting(tenant)
         && sliceWriter.targets().stream().allMatch(SliceProgress::isSatisfied);
+  }
+
+  /** Whether all that is left is for switches to answer repairs, which wakes it. */
+  boolean awaitsOnlyRepairs() {
+    return hasNoCalls()
+        && !tenant.isUnfinished()
+        && sliceWriter.targets().stream()
+            .allMatch(each -> each.isSatisfied() || (each.isWriting() && !each.isSuspect()));
+  }
+
+  private boolean hasNoCalls() {
+    return proposal == null && pendingCommits.size() == 0 && waiters.size() == 0;
   }
 
   /** Then no news of the switches matters to it. Under overload, thousands are like that. */
@@ -542,9 +555,7 @@ final class Rollout {
   /** The silent switches whose return is all that it waits for, apart from time; or else none. */
   List<SwitchId> restsUntilBack() {
     boolean isIdle =
-        proposal == null
-            && pendingCommits.size() == 0
-            && waiters.size() == 0
+        hasNoCalls()
             && !sessions.quarantines().isHeld()
             && !sessions.doubtsLedger()
             && tenant.open().isEmpty()
@@ -561,11 +572,7 @@ final class Rollout {
   }
 
   boolean isFinished() {
-    return proposal == null
-        && !tenant.isUnfinished()
-        && pendingCommits.size() == 0
-        && waiters.size() == 0
-        && sliceWriter.isIdle();
+    return hasNoCalls() && !tenant.isUnfinished() && sliceWriter.isIdle();
   }
 
   /** The step that the tenant's newest commit is in; empty if it is only being collected. */

@@ -30,10 +30,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -47,6 +44,7 @@ public final class Rollouts {
   /** Between the collections of the tenants that come with a shard, so that they make no burst. */
   private static final long INHERITED_GAP_MS = 2;
 
+  private static final int REVIEWS_PER_FLUSH = 64;
   private static final int ROLLOUTS_STIRRED_PER_MS = 2;
   private static final long LONGEST_STIR_WAIT_MS = 500;
 
@@ -73,15 +71,18 @@ public final class Rollouts {
   /** The active ones but those that rest, which may be thousands. */
   private final Map<TenantId, Rollout> awake = new LinkedHashMap<>();
 
-  /** Each that rests is here under the time when it is due. It may be under earlier ones too. */
-  private final NavigableMap<Long, Set<TenantId>> restingUntilMs = new TreeMap<>();
-
+  private final WakeUps wakeUps = new WakeUps(SCAN_EVERY_MS);
+  private final WakeUps endsOfRest = new WakeUps(SCAN_RESTING_EVERY_MS);
   private final SilentSwitchWaits silentSwitchWaits;
   private final LinkedHashSet<TenantId> stirred = new LinkedHashSet<>();
+
+  /** Those to which some news of the fabric may matter. They go behind those with their own. */
+  private final LinkedHashSet<TenantId> toReview = new LinkedHashSet<>();
+
   private final Deque<Parked> parked = new ArrayDeque<>();
   private Map<Integer, Epoch> ownedSince = Map.of();
   private long nextScanMs;
-  private long nextRestingScanMs;
+  private boolean reviewsAll;
   private long nextStirMs;
   private long seenSwitchChanges;
 
@@ -203,9 +204,10 @@ public final class Rollouts {
     return awake.values().stream().anyMatch(rollout -> rollout.mayFlipAcross(switchId));
   }
 
-  /** Has a slice of a tenant that this controller owns written again. */
+  /** Writes a slice of a tenant that this controller owns again, at once if nothing hinders it. */
   public void repair(TenantId id, SwitchId switchId, boolean missing) {
-    change(id, rollout -> rollout.repair(switchId, missing));
+    active.computeIfAbsent(id, this::newRollout).repair(switchId, missing);
+    advance(id);
   }
 
   /**
@@ -264,9 +266,33 @@ public final class Rollouts {
     awake.keySet().retainAll(active.keySet());
   }
 
+  /** Has all that are awake looked at again, over as many flushes as that takes. */
   public void stirAll() {
-    stirWhere(awake, rollout -> !rollout.awaitsOnlyItsTurn());
-    silentSwitchWaits.takeEnded(stirred::add);
+    reviewsAll = true;
+    silentSwitchWaits.takeEnded(toReview::add);
+  }
+
+  /**
+   * A pass ends before the next begins, so a stream of news costs no more than one after another.
+   */
+  private void review() {
+    if (reviewsAll && toReview.size() <= REVIEWS_PER_FLUSH) {
+      reviewsAll = false;
+      toReview.addAll(awake.keySet());
+    }
+    for (int left = REVIEWS_PER_FLUSH; left > 0 && !toReview.isEmpty(); left--) {
+      TenantId id = toReview.removeFirst();
+      if (active.get(id) instanceof Rollout rollout
+          && !(awake.containsKey(id) && rollout.awaitsOnlyItsTurn())) {
+        stirred.add(id);
+      }
+    }
+  }
+
+  private void stirIfDue(TenantId id) {
+    if (active.get(id) instanceof Rollout rollout && rollout.isDue()) {
+      stirred.add(id);
+    }
   }
 
   public void flush() {
@@ -276,21 +302,15 @@ public final class Rollouts {
       nextStirMs = nowMs + Math.min(awake.size() / ROLLOUTS_STIRRED_PER_MS, LONGEST_STIR_WAIT_MS);
       seenSwitchChanges = sessions.changes();
       stirAll();
-    } else if (nowMs >= nextScanMs) {
+    }
+    if (nowMs >= nextScanMs) {
       nextScanMs = nowMs + SCAN_EVERY_MS;
       dryRuns.expire();
       removals.forgetOld();
-      stirWhere(awake, Rollout::isDue);
     }
-    if (nowMs >= nextRestingScanMs) {
-      nextRestingScanMs = nowMs + SCAN_RESTING_EVERY_MS;
-      for (Set<TenantId> due : restingUntilMs.headMap(nowMs, true).values()) {
-        due.stream()
-            .filter(id -> active.get(id) instanceof Rollout one && one.isDue())
-            .forEach(stirred::add);
-      }
-      restingUntilMs.headMap(nowMs, true).clear();
-    }
+    wakeUps.takeDue(nowMs, this::stirIfDue);
+    endsOfRest.takeDue(nowMs, this::stirIfDue);
+    review();
     capacityDemand
         .take()
         .ifPresent(inTheWay -> stirWhere(active, rollout -> rollout.hastenIf(inTheWay)));
@@ -314,26 +334,27 @@ public final class Rollouts {
   private void advance(TenantId id) {
     Rollout rollout = active.get(id);
     if (rollout != null) {
+      toReview.remove(id);
+      out.count(CoreCounters.Name.ROLLOUTS_ADVANCED);
       rollout.advance();
       if (rollout.isFinished()) {
         active.remove(id);
         awake.remove(id);
         rollout.abandon();
-      } else if (rollout.isResting()) {
+      } else if (rollout.isResting() || rollout.awaitsOnlyRepairs()) {
         rest(id, rollout);
       } else if (silentSwitchWaits.add(id, rollout.restsUntilBack())) {
         rest(id, rollout);
       } else {
         awake.put(id, rollout);
+        wakeUps.add(id, rollout.settleTimer());
       }
     }
   }
 
   private void rest(TenantId id, Rollout rollout) {
     awake.remove(id);
-    if (rollout.dueMs() != Long.MAX_VALUE) {
-      restingUntilMs.computeIfAbsent(rollout.dueMs(), _ -> new LinkedHashSet<>()).add(id);
-    }
+    endsOfRest.add(id, rollout.settleTimer());
   }
 
   private void stirWhere(Map<TenantId, Rollout> rollouts, Predicate<Rollout> test) {
@@ -367,7 +388,8 @@ public final class Rollouts {
         holds,
         inquiries,
         removals,
-        () -> stirred.add(id));
+        () -> stirred.add(id),
+        dueMs -> wakeUps.add(id, dueMs));
   }
 
   public List<TenantId> tenants() {

@@ -330,11 +330,11 @@ final class SliceWriter {
     boolean clears = sliceProgress.needsClearing();
     long digest = sliceProgress.desiredDigest();
     SliceProgress.Proof proof = current;
+    boolean isRoutine = !sliceProgress.isSuspect();
     sliceProgress.onSent(proof);
     writing++;
     round.unanswered++;
     long sentMs = out.nowMs();
-    boolean isRoutine = !sliceProgress.isSuspect();
     sessions.waitingWrites().onWrite(sliceProgress.id);
     out.count(CoreCounters.Name.WRITES_SENT);
     sessions.send(

@@ -9,15 +9,15 @@ import dev.hitless.wire.ledger.Quarantine;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /** One agent's stream, from its hello until it is lost. */
 final class AgentSession {
   final StreamId stream;
   final SwitchId switchId;
-  final Map<Long, Consumer<Optional<Report>>> awaited = new LinkedHashMap<>();
+  final SequencedMap<Long, Consumer<Optional<Report>>> awaited = new LinkedHashMap<>();
 
   /** Writes that it has confirmed while no link showed it to be the right machine. */
   final List<Consumer<Optional<Report>>> unbelieved = new ArrayList<>();

@@ -40,6 +40,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -359,6 +360,16 @@ public final class AgentSessions {
                 .build()));
   }
 
+  /** Tells from now on whether the last order so far has been answered, or lost with its stream. */
+  public BooleanSupplier answersOf(SwitchId switchId) {
+    AgentSession agentSession = lines.get(switchId);
+    if (agentSession == null || agentSession.awaited.isEmpty()) {
+      return () -> true;
+    }
+    Long last = agentSession.awaited.lastEntry().getKey();
+    return () -> !agentSession.awaited.containsKey(last);
+  }
+
   public void onReport(StreamId stream, Report report) {
     AgentSession agentSession = byStream.get(stream);
     if (agentSession == null) {
@@ -545,6 +556,7 @@ public final class AgentSessions {
       linkStates.onLost(agentSession.switchId);
       forgetUnbelieved(agentSession);
       agentSession.awaited.values().forEach(then -> then.accept(Optional.empty()));
+      agentSession.awaited.clear();
     }
   }
 

@@ -11,12 +11,14 @@ import dev.hitless.wire.ledger.LedgerRecord;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * Keeps the ledger's {@link WrongSwitches} as this controller's {@link SuspectSlices} have them,
@@ -26,26 +28,44 @@ public final class SuspectSliceRecorder {
   /** So that an agent that keeps reporting drift can't fill the log. */
   private static final long EVERY_MS = 100;
 
+  /** Each look, and each record on every replica, goes through all switches that are wrong. */
+  private static final int SWITCHES_PER_MS = 2;
+
   private static final long RESURVEY_MS = 1_000;
+
+  /** Between two switches' surveys, where so many are in doubt that this takes longer. */
+  private static final long RESURVEY_GAP_MS = 5;
 
   private static final long ALARM_IF_SILENT_MS = 5_000;
 
-  /** Longer than it takes to fill a switch again. */
+  /** Longer than it takes to fill a switch again, unless thousands are blank. */
   private static final long ALARM_MS = 60_000;
+
+  /**
+   * A refill that takes longer than that is no cause for an alarm until it stalls for this long.
+   */
+  private static final long STALLED_MS = 15_000;
 
   private final LedgerReplica replica;
   private final AgentSessions sessions;
   private final Outbox out;
+  private final Predicate<SwitchId> isBeingRefilled;
   private final Map<SwitchId, Long> wrongSinceMs = new HashMap<>();
+  private final Map<SwitchId, Long> advancingMs = new HashMap<>();
   private final Set<SwitchId> alarmed = new HashSet<>();
   private boolean proposing;
   private long nextMs;
   private long nextSurveyMs;
 
-  public SuspectSliceRecorder(LedgerReplica replica, AgentSessions sessions, Outbox out) {
+  public SuspectSliceRecorder(
+      LedgerReplica replica,
+      AgentSessions sessions,
+      Outbox out,
+      Predicate<SwitchId> isBeingRefilled) {
     this.replica = replica;
     this.sessions = sessions;
     this.out = out;
+    this.isBeingRefilled = isBeingRefilled;
   }
 
   public boolean isProposing() {
@@ -56,9 +76,10 @@ public final class SuspectSliceRecorder {
     if (out.nowMs() < nextMs || sessions.quarantines().isHeld()) {
       return;
     }
-    nextMs = out.nowMs() + EVERY_MS;
     SortedMap<SwitchId, SortedSet<Integer>> firm = sessions.suspectSlices().firm();
+    nextMs = out.nowMs() + Math.max(EVERY_MS, firm.size() / SWITCHES_PER_MS);
     wrongSinceMs.keySet().retainAll(firm.keySet());
+    advancingMs.keySet().retainAll(firm.keySet());
     alarmed.retainAll(firm.keySet());
     firm.keySet().forEach(this::alarmIfLasting);
     if (!proposing) {
@@ -68,8 +89,9 @@ public final class SuspectSliceRecorder {
     if (out.nowMs() >= nextSurveyMs) {
       // Or this controller would bring a sign that is long out of date to a shard that it takes
       // over.
-      nextSurveyMs = out.nowMs() + RESURVEY_MS;
-      sessions.suspectSlices().firmElsewhere().forEach(sessions::surveyAgain);
+      List<SwitchId> elsewhere = sessions.suspectSlices().firmElsewhere();
+      nextSurveyMs = out.nowMs() + Math.max(RESURVEY_MS, RESURVEY_GAP_MS * elsewhere.size());
+      elsewhere.forEach(sessions::surveyAgain);
     }
   }
 
@@ -104,8 +126,12 @@ public final class SuspectSliceRecorder {
     SwitchDowntimes switchDowntimes = sessions.switchDowntimes();
     long nowMs = switchDowntimes.listenedMs();
     long lastedMs = nowMs - wrongSinceMs.computeIfAbsent(id, _ -> nowMs);
+    if (isBeingRefilled.test(id)) {
+      advancingMs.put(id, nowMs);
+    }
+    boolean isAdvancing = advancingMs.get(id) instanceof Long lastMs && nowMs - lastMs < STALLED_MS;
     boolean silent = !sessions.isUp(id) && switchDowntimes.msUntilAlarming(id) == 0;
-    if (lastedMs >= (silent ? ALARM_IF_SILENT_MS : ALARM_MS)
+    if ((silent ? lastedMs >= ALARM_IF_SILENT_MS : lastedMs >= ALARM_MS && !isAdvancing)
         && !ledger.distrusts(id)
         && alarmed.add(id)) {
       String why =

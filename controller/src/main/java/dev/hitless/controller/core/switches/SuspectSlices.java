@@ -39,7 +39,8 @@ public final class SuspectSlices {
     /** Tenants of those shards whose slices the switch has confirmed since. */
     final Set<TenantNumber> confirmed = new HashSet<>();
 
-    final Set<TenantNumber> wrong = new HashSet<>();
+    /** By shard. No set is empty. */
+    final Map<Integer, Set<TenantNumber>> wrong = new HashMap<>();
 
     boolean isFirm() {
       return !drifted.isEmpty() || !wrong.isEmpty();
@@ -100,7 +101,7 @@ public final class SuspectSlices {
     differing.forEach(shard -> setDiffering(id, doubt, shard, true));
     doubt.drifted.and(doubt.differing);
     doubt.confirmed.clear();
-    doubt.wrong.removeIf(tenant -> !doubt.differing.get(tenant.shard(shardCount())));
+    doubt.wrong.keySet().removeIf(shard -> !doubt.differing.get(shard));
     forgetIfNone(id, doubt);
   }
 
@@ -113,8 +114,10 @@ public final class SuspectSlices {
     var listed = new HashSet<>(shards);
     listed.forEach(shard -> setDiffering(id, doubt, shard, false));
     listed.forEach(doubt.drifted::clear);
-    doubt.wrong.removeIf(
-        tenant -> listed.contains(tenant.shard(shardCount())) && isRight.test(tenant));
+    listed.forEach(
+        shard ->
+            doubt.wrong.computeIfPresent(
+                shard, (_, wrong) -> wrong.removeIf(isRight) && wrong.isEmpty() ? null : wrong));
     forgetIfNone(id, doubt);
   }
 
@@ -132,15 +135,23 @@ public final class SuspectSlices {
         && doubt.differing.stream().anyMatch(replica::owns);
   }
 
+  /** Whether that slice was found wrong, and has been neither confirmed nor found right since. */
+  public boolean isWrong(SwitchId id, TenantNumber tenant) {
+    return bySwitch.get(id) instanceof Doubt doubt
+        && doubt.wrong.getOrDefault(tenant.shard(shardCount()), Set.of()).contains(tenant);
+  }
+
   public void onWrong(SwitchId id, TenantNumber tenant) {
-    of(id).wrong.add(tenant);
+    of(id).wrong.computeIfAbsent(tenant.shard(shardCount()), _ -> new HashSet<>()).add(tenant);
     wrongOn.computeIfAbsent(tenant, _ -> new HashSet<>()).add(id);
   }
 
   public void onConfirmed(SwitchId id, TenantNumber tenant) {
     Doubt doubt = bySwitch.get(id);
     if (doubt != null) {
-      doubt.wrong.remove(tenant);
+      doubt.wrong.computeIfPresent(
+          tenant.shard(shardCount()),
+          (_, wrong) -> wrong.remove(tenant) && wrong.isEmpty() ? null : wrong);
       wrongOn.computeIfPresent(tenant, (_, on) -> on.remove(id) && on.isEmpty() ? null : on);
       if (doubt.differing.get(tenant.shard(shardCount()))) {
         doubt.confirmed.add(tenant);
@@ -209,9 +220,8 @@ public final class SuspectSlices {
   }
 
   private SortedSet<Integer> firmShards(Doubt doubt) {
-    var shards = new TreeSet<Integer>();
+    var shards = new TreeSet<>(doubt.wrong.keySet());
     doubt.drifted.stream().forEach(shards::add);
-    doubt.wrong.forEach(tenant -> shards.add(tenant.shard(shardCount())));
     return shards;
   }
 
@@ -219,7 +229,7 @@ public final class SuspectSlices {
   private boolean concerns(SwitchId id, Doubt doubt, Tenant tenant) {
     Ledger ledger = replica.ledger();
     int shard = tenant.number().shard(shardCount());
-    boolean wrong = doubt.wrong.contains(tenant.number());
+    boolean wrong = isWrong(id, tenant.number());
     if (!wrong && (!doubt.differing.get(shard) || doubt.confirmed.contains(tenant.number()))) {
       return false;
     }
@@ -235,9 +245,11 @@ public final class SuspectSlices {
   void follow() {
     Ledger ledger = replica.ledger();
     bySwitch.keySet().removeIf(id -> ledger.fabric().find(id).isEmpty());
-    for (SwitchId id : ledger.wrongSwitches().switches()) {
-      Set<Integer> recorded = ledger.wrongSwitches().shardsOf(id);
-      suspect(id, shard -> recorded.contains(shard) && isNewlyOwned(shard));
+    if (!followed.equals(ledger.ownership().epoch())) {
+      for (SwitchId id : ledger.wrongSwitches().switches()) {
+        Set<Integer> recorded = ledger.wrongSwitches().shardsOf(id);
+        suspect(id, shard -> recorded.contains(shard) && isNewlyOwned(shard));
+      }
     }
     unrecorded.takeOwned().forEach((id, shards) -> suspect(id, shards::contains));
     followed = ledger.ownership().epoch();
