@@ -115,6 +115,11 @@ public enum Feature {
   /** A commit that wants another tenant's attachment waits for a removal that is on its way. */
   AWAITED_REMOVALS(FormatLevel.NINTH_RELEASE),
 
+  /**
+   * Every controller is asked for such a removal, which may not have reached its tenant's owner.
+   */
+  REMOVALS_SOUGHT_EVERYWHERE(FormatLevel.ELEVENTH_RELEASE),
+
   /** A commit goes on without an isolated switch, and without a late edge that may lag. */
   LAGGING_EDGES(FormatLevel.EIGHTH_RELEASE),
 
@@ -147,6 +152,9 @@ public enum Feature {
 
   /** An ICMP error is related only if its attachment may send as its connection's end. */
   OWN_ERRORS(FormatLevel.NINTH_RELEASE),
+
+  /** A network file's gateways look an ICMP error up by its connection's end. */
+  GATEWAYS_OWN_ERRORS(FormatLevel.ELEVENTH_RELEASE),
 
   /** Every edge forgets the connections of an address that has got a new holder. */
   TAKEN_ADDRESSES(FormatLevel.TENTH_RELEASE),
