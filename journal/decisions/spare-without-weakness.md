@@ -13,8 +13,9 @@ The joint change had been turned down because the spare must leave the list firs
 | option | |
 |---|---|
 | Whoever the best log has as removed or as a listener | Old disks then start without a later voter, which [has happened](../bugs/founders-start-alone.md) |
-| The same, if every voter's machine agrees | One rebuilt machine would stop the start, which three voters survive |
-| **The same, unless the machines that can't say are a majority** | Chosen. Any later change is noted on one of the rest. A note counts only if it goes back to a time when its member was known to be current, since a new machine also notes what an old folder says |
+| The same, if every voter's machine agrees | One rebuilt machine would stop the start, which three voters survive. We turned it down for that, and [later chose it for listeners](../bugs/stale-note-hid-a-promotion.md), since a wait can be forced and a lost commit can't be had back |
+| The same, if the sure voters' logs end together | Not built. It would tell most cases apart, but not a machine that is put back to the moment when the other stopped |
+| **The same, unless the machines that can't say are a majority** | Chosen for removed members. Any later change is noted on one of the rest. A note counts only if it goes back to a time when its member was known to be current, since a new machine also notes what an old folder says |
 | Also a name that only a `--member` list has | That list is the operator's word that the cluster has grown, so it is still awaited |
 
 ## Entries that only a listener has

@@ -2,6 +2,7 @@ package dev.hitless.ledger.raft;
 
 import static java.util.Comparator.comparing;
 
+import com.google.common.collect.Sets;
 import dev.hitless.ledger.gate.LogPosition;
 import dev.hitless.ledger.gate.MemberReport;
 import dev.hitless.ledger.gate.StartPhase;
@@ -142,8 +143,15 @@ final class KnownVoters {
       answers.stream()
           .filter(answer -> voters.all().contains(answer.getName()))
           .forEach(answer -> suspects.addAll(answer.getStartedWithList()));
-      if (hasTheLatestMembers(best, answers)) {
-        suspects.removeIf(each -> hasNoVoteIn(best, each.getName()));
+      Set<String> unsure = unsureOfTheMembers(best, answers);
+      if (!voters.isMajority(unsure)) {
+        suspects.removeIf(
+            each -> best.containsRemovedAt(each.getName()) && !isListener(best, each));
+      }
+      // A spare is promoted with no person, so one machine that is put back whole must not hide it.
+      if (voters.all().stream()
+          .noneMatch(one -> voters.isMajority(Sets.union(unsure, Set.of(one))))) {
+        suspects.removeIf(each -> isListener(best, each));
       }
       answers.stream()
           .filter(answer -> isLaterThan(answer.getRecalled(), best))
@@ -161,28 +169,29 @@ final class KnownVoters {
   }
 
   /**
-   * Whether the machines say that the members have not changed since the best log. A majority of
-   * its voters would have acknowledged the change, and each machine notes a list before that. A
-   * lone voter's machine has nobody to bear it out.
+   * The voters whose machines don't say that the members are still those of the best log. A
+   * majority would have acknowledged a change, and each machine notes a list before that. A lone
+   * voter's machine has nobody to bear it out.
    */
-  private static boolean hasTheLatestMembers(RollCallAnswer best, List<RollCallAnswer> answers) {
+  private static Set<String> unsureOfTheMembers(RollCallAnswer best, List<RollCallAnswer> answers) {
     Voters voters = MemberStatusPoll.forGate(best).voters();
     Set<String> unsure = voters.all();
-    answers.stream()
-        .filter(answer -> speaksFor(answer.getRecalled(), best))
-        .forEach(answer -> unsure.remove(answer.getName()));
-    return voters.all().size() > 1
+    if (voters.all().size() > 1
         && voters.outgoing().isEmpty()
-        && !voters.isMajority(unsure)
-        && answers.stream().noneMatch(answer -> isLaterThan(answer.getRecalled(), best));
+        && answers.stream().noneMatch(answer -> isLaterThan(answer.getRecalled(), best))) {
+      answers.stream()
+          .filter(answer -> speaksFor(answer.getRecalled(), best))
+          .forEach(answer -> unsure.remove(answer.getName()));
+    }
+    return unsure;
   }
 
   private static boolean speaksFor(RecalledVoters recalled, RollCallAnswer best) {
     return hasRun(best) && recalled.getIsLatest() && recalled.getClusterId() == best.getClusterId();
   }
 
-  private static boolean hasNoVoteIn(RollCallAnswer best, String name) {
-    return best.containsRemovedAt(name) || includes(best.getListenersList(), name);
+  private static boolean isListener(RollCallAnswer best, MemberAddress member) {
+    return includes(best.getListenersList(), member.getName());
   }
 
   /** An empty or old disk takes its voters from the past, but the machine may know better. */

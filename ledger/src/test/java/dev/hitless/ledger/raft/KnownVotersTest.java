@@ -52,6 +52,25 @@ class KnownVotersTest {
         .noneMatch(RollCallAnswer::getOverridden);
   }
 
+  /** With b's disk, a may have made d a voter in place of c, and have been put back since. */
+  @Test
+  void aSilentListenerIsAwaitedUnlessItsPromotionWouldTakeTwoMachinesThatHaveForgotten() {
+    RollCallAnswer empty = answer("b", 0).setLastIndex(-1).build();
+
+    voters.correct(List.of(sureOfListenerD("a"), empty, sureOfListenerD("c")));
+    assertThat(voters.doubted()).extracting(MemberAddress::getName).containsExactly("d");
+
+    voters.correct(List.of(sureOfListenerD("a"), sureOfListenerD("b"), sureOfListenerD("c")));
+    assertThat(voters.doubted()).isEmpty();
+  }
+
+  private static RollCallAnswer sureOfListenerD(String name) {
+    var answer = answer(name, 2).setLastIndex(9).putRemovedAt("e", 5);
+    answer.addListenersBuilder().setName("d");
+    answer.getRecalledBuilder().setIsLatest(true).setTerm(2).setIndex(5);
+    return answer.build();
+  }
+
   private static RollCallAnswer.Builder answer(String name, long term) {
     var answer = RollCallAnswer.newBuilder().setName(name).setLastTerm(term);
     List.of("a", "b", "c").forEach(voter -> answer.addVotersBuilder().setName(voter));
