@@ -10,4 +10,6 @@
 
 **The tests.** `WrongClockTest.aStepOfAllClocksEndsNoConfirmWindowEarly`.
 
-**The cost.** Such a window may end up to 20 s late. A step while all controllers are off, or after which all restart at once, still looks like an outage.
+**The cost.** Such a window may end up to 20 s late. A step while all controllers are off still looks like an outage, and nothing can tell the two apart.
+
+**A restart of all at once** at first forgot the step. The owner of shard 0 now keeps its time in a setting (`ClockStepRecorder`), which takes one record and no format level. `WrongClockTest.norDoesItIfAllControllersThenRestartAtOnce` shows it.

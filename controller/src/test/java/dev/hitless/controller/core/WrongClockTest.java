@@ -153,6 +153,18 @@ class WrongClockTest {
   }
 
   @Test
+  void norDoesItIfAllControllersThenRestartAtOnce() {
+    Bench bench = start(0, 0, 0);
+    commitAll(bench, "r", 90_000);
+    List.of(C1, C2, C3).forEach(id -> bench.clockErrorsMs.put(id, 2 * HOUR_MS));
+    bench.run(5_000);
+
+    bench.restartAll(1_000);
+
+    assertRolledBackBetween(bench, 83_800, 84_000 + 2 * LedgerClock.TICK_MS + 500);
+  }
+
+  @Test
   void aConfirmWindowThatEndedWhileTheClusterWasOffIsOverAtOnce() {
     Bench bench = start(0, 0, 0);
     commitAll(bench, "r", HOUR_MS);

@@ -145,7 +145,8 @@ public final class ClusterClock {
     known.forEach(this::report);
   }
 
-  private void noteStepAt(long ms) {
+  /** Takes a time on this controller's stopwatch. */
+  public void noteStepAt(long ms) {
     steppedMs = OptionalLong.of(Math.max(ms, steppedMs.orElse(ms)));
   }
 

@@ -24,6 +24,7 @@ public final class ClockExchange {
   private final AgentSessions sessions;
   private final PeerMessenger peerMessenger;
   private final Outbox out;
+  private final ClockStepRecorder steps;
   private long dueMs;
   private long witnessesDueMs;
 
@@ -33,6 +34,7 @@ public final class ClockExchange {
     this.sessions = sessions;
     this.peerMessenger = peerMessenger;
     this.out = out;
+    steps = new ClockStepRecorder(replica, out);
   }
 
   public void onMessage(ControllerId from, Observations observations) {
@@ -55,6 +57,7 @@ public final class ClockExchange {
     dueMs = out.nowMs() + PERIOD_MS;
     ClusterClock clocks = replica.clocks();
     clocks.compare(members);
+    steps.follow(sessions.vouchesForLedger() && !sessions.quarantines().isHeld());
     var observations =
         Observations.newBuilder()
             .setTracksWitnesses(true)
