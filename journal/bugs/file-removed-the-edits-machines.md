@@ -10,4 +10,6 @@
 
 **The tests.** In `MachinesTest`: `machinesStayTheEditsHoweverACopyIsRewritten`, `noWordsInAFileOfRulesPassForAKnowledgeOfTheMachines`, `anEarlierVersionsCopyKeepsTheLaterMachines` and `aRemovalStaysTheEditsThoughAFileHasAgreedWithIt`. Also `EditsTest.aFileMayNotPutARuleBackThatAnEditHasMoved`.
 
+**An earlier version's text from the API** at first had no mark, and with the present `baseVersion` it still removed the later machines. No commit can tell it from a text from which they were taken on purpose. So the API now ends such a text in a comment, if it has edits and differs from the present file. `EditApiTest.anEarlierVersionsTextKeepsTheLaterMachinesWhateverItsBase` shows it.
+
 **The cost.** A file can no longer take an edit's item over by repeating it. A copy of a tenant with edits is parsed twice more. A command of 0.9.0 still marks an earlier version's copy as the present one.

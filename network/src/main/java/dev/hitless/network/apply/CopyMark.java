@@ -18,6 +18,12 @@ public final class CopyMark {
   /** Such a copy knows nothing of the edits that came after its version. */
   private static final String EARLIER = ", at an earlier version";
 
+  /** Ends an earlier version's text in the API. Unlike a copy, that may be applied at any time. */
+  private static final String OLD_TEXT = "# hitless: text" + EARLIER;
+
+  private static final Pattern OLD_TEXT_LINE =
+      Pattern.compile(("(?m)^ " + OLD_TEXT + "\\b.*\\R?").replace(" ", "\\h*+"));
+
   private static final Pattern LINE =
       Pattern.compile(
           "(?m)^ # hitless: copy ([0-9a-f]{8}) of file ([0-9a-f]{16})\\b.*\\R?"
@@ -36,9 +42,19 @@ public final class CopyMark {
     return without(text) + "\n" + FORM.formatted("%08x".formatted(copy), digest(latest), age);
   }
 
+  /**
+   * That stored file as the API shows it. With the present version as its base, it would otherwise
+   * pass for one from which the later machines had been taken on purpose.
+   */
+  public static String addIfEarlier(String text, String latest) {
+    return !areAlike(text, latest)
+        ? "%s\n%s. Applying it keeps what edits have done.\n".formatted(without(text), OLD_TEXT)
+        : text;
+  }
+
   /** A stored file as others may read it. With its mark, their edits would pass for that copy's. */
   public static String takenFrom(String stored) {
-    return LINE.matcher(stored).replaceAll("");
+    return OLD_TEXT_LINE.matcher(LINE.matcher(stored).replaceAll("")).replaceAll("");
   }
 
   /** Whether two texts are one file, though either may be a copy. */
@@ -69,9 +85,10 @@ public final class CopyMark {
 
   /** Whether the text is a copy of a file that had been replaced or edited when it was read. */
   public static boolean isOfAnEarlierVersion(String text) {
-    return in(text)
-        .filter(mark -> mark.group().replace('\u00a0', ' ').contains(EARLIER))
-        .isPresent();
+    return OLD_TEXT_LINE.matcher(text).find()
+        || in(text)
+            .filter(mark -> mark.group().replace('\u00a0', ' ').contains(EARLIER))
+            .isPresent();
   }
 
   private static Optional<MatchResult> in(String text) {

@@ -67,7 +67,7 @@ public final class NetworkText {
   }
 
   /** It is quick, and misses none. */
-  static boolean mayHaveEdits(String text) {
+  public static boolean mayHaveEdits(String text) {
     return text.contains(" by an edit");
   }
 

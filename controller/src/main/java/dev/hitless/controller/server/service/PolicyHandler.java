@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** Reads tenants' policies, present and past. */
 final class PolicyHandler {
@@ -84,11 +85,12 @@ final class PolicyHandler {
         answer.addAllUpInterfaces(ports.upInterfacesOf(attached));
       }
     }
+    UnaryOperator<String> dated = file -> view.dated(file, policy.version());
     if (first == 0 && request.getWithNetwork()) {
-      answer.setNetwork(view.networkAt(policy.version()));
+      answer.setNetwork(dated.apply(view.networkAt(policy.version())));
     } else if (first == 0) {
-      view.sourceOf(policy.version()).ifPresent(answer::setSource);
-      view.keptFileOf(policy.version()).ifPresent(answer::setKeptFile);
+      view.sourceOf(policy.version()).map(dated).ifPresent(answer::setSource);
+      view.keptFileOf(policy.version()).map(dated).ifPresent(answer::setKeptFile);
     }
     tenant
         .rollback()

@@ -7,6 +7,7 @@ import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.network.apply.CopyMark;
+import dev.hitless.network.source.NetworkText;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.TenantId;
@@ -78,6 +79,13 @@ record TenantView(Tenant tenant, String tag, Archive archive) {
   /** The last network file as of that version, whichever brought it. Empty if there is none. */
   String networkAt(Version version) {
     return CopyMark.takenFrom(TenantFiles.fileAt(tenant, archive, version).text());
+  }
+
+  /** That file of that version, with a mark if it lacks what edits have done since. */
+  String dated(String file, Version version) {
+    return version.isBefore(tenant.version()) && NetworkText.mayHaveEdits(file)
+        ? CopyMark.addIfEarlier(file, networkAt(tenant.version()))
+        : file;
   }
 
   /** The version that this one was made from. */

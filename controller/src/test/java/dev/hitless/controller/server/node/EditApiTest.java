@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hitless.protocol.Edits;
+import dev.hitless.trust.AdminToken;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import java.nio.file.Path;
@@ -54,6 +55,29 @@ class EditApiTest {
 
   private String sourceOf(String tenant) {
     return other.get("/v1/tenants/" + tenant).ok().get("source").asText();
+  }
+
+  @Test
+  void anEarlierVersionsTextKeepsTheLaterMachinesWhateverItsBase() {
+    create("aged");
+    one.send("PUT", "/v1/tenants/aged/endpoints/vm-1", machine(7, 101)).ok();
+    one.send("PUT", "/v1/tenants/aged/endpoints/vm-2", machine(7, 102)).ok();
+    String earlier = one.get("/v1/tenants/aged?version=2").ok().get("source").asText();
+
+    commitFile("aged", earlier, 3);
+    assertThat(sourceOf("aged")).contains("vm-1", "vm-2").doesNotContain("earlier version");
+
+    commitFile("aged", sourceOf("aged").replaceAll("(?m)^.*vm-2.*\\R", ""), 4);
+    assertThat(sourceOf("aged")).contains("vm-1").doesNotContain("10.0.1.102");
+  }
+
+  private void commitFile(String tenant, String text, int base) {
+    var request =
+        CommitRequest.newBuilder().setTenant(tenant).setNetwork(text).setBaseVersion(base);
+    var operator =
+        OperatorGrpc.newBlockingStub(cluster.grpc(0, AdminToken.read(cluster.certificates())));
+    assertThat(operator.commit(request.setTimeoutMs(60_000).build()).getVersion())
+        .isEqualTo(base + 1);
   }
 
   @Test
