@@ -8,6 +8,7 @@ import com.google.protobuf.Timestamp;
 import dev.hitless.protocol.DeadlineHeader;
 import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.HostAndPort;
+import dev.hitless.protocol.Problems;
 import dev.hitless.protocol.RequestIdHeader;
 import dev.hitless.protocol.Shards;
 import dev.hitless.wire.api.OperatorGrpc;
@@ -49,7 +50,10 @@ final class ControllerChannel {
       Metadata.Key.of(RequestIdHeader.NAME, Metadata.ASCII_STRING_MARSHALLER);
   private static final Metadata.Key<String> DEADLINE =
       Metadata.Key.of(DeadlineHeader.NAME, Metadata.ASCII_STRING_MARSHALLER);
+  private static final Metadata.Key<String> MAX_METADATA =
+      Metadata.Key.of(Problems.MAX_METADATA_HEADER, Metadata.ASCII_STRING_MARSHALLER);
 
+  private static final int MAX_METADATA_BYTES = 1 << 20;
   private static final Duration PING_LIMIT = Duration.ofSeconds(5);
   private static final Duration REDIAL_PERIOD = Duration.ofSeconds(1);
   private static final int BULK_BYTES = 256 * 1024;
@@ -239,6 +243,7 @@ final class ControllerChannel {
       repeatable.add(call);
     }
     var headers = new Metadata();
+    headers.put(MAX_METADATA, String.valueOf(MAX_METADATA_BYTES));
 
     request.requestId().ifPresent(id -> headers.put(REQUEST_ID, id));
     deadline.ifPresent(time -> headers.put(DEADLINE, time.toString()));
@@ -297,7 +302,7 @@ final class ControllerChannel {
         .directExecutor()
         .disableRetry()
         .maxInboundMessageSize(Integer.MAX_VALUE)
-        .maxInboundMetadataSize(1 << 20)
+        .maxInboundMetadataSize(MAX_METADATA_BYTES)
         .build();
   }
 

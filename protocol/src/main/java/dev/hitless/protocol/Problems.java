@@ -11,6 +11,9 @@ import java.util.Optional;
 public final class Problems {
   public static final String TRAILER_NAME = "hitless-problem-bin";
 
+  /** A request's header: how many bytes of metadata its client takes, if more than the usual. */
+  public static final String MAX_METADATA_HEADER = "hitless-max-metadata";
+
   private static final Metadata.Key<Problem> TRAILER =
       Metadata.Key.of(TRAILER_NAME, ProtoUtils.metadataMarshaller(Problem.getDefaultInstance()));
 

@@ -3,6 +3,7 @@ package dev.hitless.controller.server.api;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.linecorp.armeria.common.AggregatedHttpResponse;
+import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import java.time.Duration;
 import java.util.function.LongConsumer;
@@ -21,4 +22,9 @@ interface ApiTransport {
 
   /** Takes an answer or a Problem. */
   AggregatedHttpResponse encode(Message answer);
+
+  /** As much of that answer as the client of that request can take. */
+  default Message fitted(Message answer, RequestHeaders request) {
+    return answer;
+  }
 }

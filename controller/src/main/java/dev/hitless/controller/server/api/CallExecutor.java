@@ -422,7 +422,8 @@ public final class CallExecutor {
     if (call.ending().isDone()) {
       return;
     }
-    AggregatedHttpResponse encoded = apiTransport.encode(answer);
+    AggregatedHttpResponse encoded =
+        apiTransport.encode(apiTransport.fitted(answer, call.headers()));
     try {
       call.memory().resize(encoded.content().length());
     } catch (ProblemException noRoom) {

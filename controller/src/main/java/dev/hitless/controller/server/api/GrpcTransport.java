@@ -1,5 +1,6 @@
 package dev.hitless.controller.server.api;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Message;
@@ -9,6 +10,7 @@ import com.linecorp.armeria.common.HttpHeaders;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.common.ResponseHeadersBuilder;
 import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
@@ -40,6 +42,9 @@ import java.util.zip.GZIPInputStream;
 final class GrpcTransport implements ApiTransport {
   private static final int PREFIX_BYTES = 5;
   private static final int UNPACKING_STEP_BYTES = 8 << 10;
+  private static final int USUAL_HEADER_BYTES = 8 << 10;
+  private static final int OTHER_HEADER_BYTES = 1 << 10;
+  private static final int SHORT_MESSAGE = 100;
   private static final MediaType TYPE = GrpcSerializationFormats.PROTO.mediaType();
   private static final ResponseHeaders BEGINNING =
       ResponseHeaders.builder(HttpStatus.OK)
@@ -113,6 +118,41 @@ final class GrpcTransport implements ApiTransport {
       throw new UncheckedIOException(e);
     }
     return AggregatedHttpResponse.of(BEGINNING, HttpData.wrap(framed), SUCCESS);
+  }
+
+  /** A problem travels in the trailers, and a client ends its connection if they are too large. */
+  @Override
+  public Message fitted(Message answer, RequestHeaders request) {
+    if (!(answer instanceof Problem whole)) {
+      return answer;
+    }
+    Long stated = Longs.tryParse(request.get(Problems.MAX_METADATA_HEADER, ""));
+    long maxHeaderBytes = Math.max(USUAL_HEADER_BYTES, stated == null ? 0 : stated);
+    Problem problem = whole;
+    while (headerBytesOf(problem) > maxHeaderBytes && problem.getPendingSwitchesCount() > 0) {
+      int listed = problem.getPendingSwitchesCount() * 3 / 4;
+      problem =
+          whole.toBuilder()
+              .clearPendingSwitches()
+              .addAllPendingSwitches(whole.getPendingSwitchesList().subList(0, listed))
+              .setMessage(
+                  "%s. Only %d of the %d pendingSwitches fit into this client's metadata"
+                      .formatted(whole.getMessage(), listed, whole.getPendingSwitchesCount()))
+              .build();
+    }
+    while (headerBytesOf(problem) > maxHeaderBytes
+        && problem.getMessage().length() > SHORT_MESSAGE) {
+      String message = problem.getMessage();
+      int end = message.offsetByCodePoints(0, message.codePointCount(0, message.length()) * 3 / 4);
+      problem = problem.toBuilder().setMessage(message.substring(0, end) + "...").build();
+    }
+    return problem;
+  }
+
+  private static long headerBytesOf(Problem problem) {
+    return OTHER_HEADER_BYTES
+        + StatusMessageEscaper.escape(problem.getMessage()).length()
+        + problem.getSerializedSize() * 4L / 3;
   }
 
   /** Such as a call of a later release. */

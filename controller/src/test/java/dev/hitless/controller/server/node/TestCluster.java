@@ -201,21 +201,30 @@ final class TestCluster implements AutoCloseable {
   }
 
   ManagedChannel dial(InetSocketAddress address, Identity as) {
+    return dial(NettyChannelBuilder.forAddress(address), as);
+  }
+
+  private ManagedChannel dial(NettyChannelBuilder builder, Identity as) {
     ManagedChannel channel =
-        NettyChannelBuilder.forAddress(address)
-            .sslContext(Credentials.load(certificates(), as).forDialingControllers())
-            .build();
+        builder.sslContext(Credentials.load(certificates(), as).forDialingControllers()).build();
     channels.add(channel);
     return channel;
   }
 
   /** The API over gRPC, with that token on every call. */
   Channel grpc(int index, String token) {
+    return grpc(index, token, 8 << 10);
+  }
+
+  Channel grpc(int index, String token, int maxMetadataBytes) {
     var headers = new Metadata();
     headers.put(
         Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), "Bearer " + token);
     return ClientInterceptors.intercept(
-        dial(listening(index).api(), Identity.agent("spare")),
+        dial(
+            NettyChannelBuilder.forAddress(listening(index).api())
+                .maxInboundMetadataSize(maxMetadataBytes),
+            Identity.agent("spare")),
         MetadataUtils.newAttachHeadersInterceptor(headers));
   }
 
