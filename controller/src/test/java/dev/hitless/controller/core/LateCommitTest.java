@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
 import dev.hitless.controller.core.event.CoreCounters;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.ledger.Refusal;
@@ -38,6 +39,28 @@ class LateCommitTest extends ThreeSwitches {
         .noneMatch(Answer::hasRefused)
         .anyMatch(Answer::hasUndecided);
     assertThat(bench.total(CoreCounters.Name.WAVES_ABORTED)).isZero();
+  }
+
+  /** Each attempt is first looked at when the wave before it has ended. */
+  @Test
+  void aCommitBehindOthersIsRefusedForASwitchThatHasBeenSilentAllAlong() {
+    bench.disconnect(CORE);
+    bench.slowDownWrites(WEST, 900);
+    Call.Builder call = put(CORE, 2).setTimeoutMs(3_000);
+    Answer answer = Answer.getDefaultInstance();
+    for (int attempt = 0; attempt < 5 && !answer.hasRefused(); attempt++) {
+      bench.run(3_000);
+      submit(
+          call(
+              new Change.Builder().put(WEST, new Attachment(3 + attempt, 10, Attachment.NO_MAC)),
+              Stage.COMMITTED));
+      bench.run(20);
+      answer = bench.await(submit(call));
+    }
+
+    assertThat(answer.getRefused().getReason())
+        .as("%s", answer)
+        .isEqualTo(Refusal.Reason.SWITCH_UNREACHABLE);
   }
 
   @Test

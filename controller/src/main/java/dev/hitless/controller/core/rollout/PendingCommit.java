@@ -74,7 +74,9 @@ final class PendingCommit {
     this.changeResolver = changeResolver;
     this.memory = memory;
     this.early = early;
-    times = new WaitTimes(() -> downtimes.listenedUntil(nowMs.getAsLong()), usualWayMs());
+    times =
+        new WaitTimes(
+            () -> downtimes.listenedUntil(nowMs.getAsLong()), downtimes::silentForMs, usualWayMs());
     echoRound = new LivenessCheck.Round(arrivedMs);
   }
 

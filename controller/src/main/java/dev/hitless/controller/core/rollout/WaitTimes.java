@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 
 /**
  * One commit's {@link Wait}, and how long it has waited for each thing that it could be refused
@@ -12,6 +13,8 @@ import java.util.function.LongSupplier;
  */
 final class WaitTimes {
   private final LongSupplier clockMs;
+  private final ToLongFunction<SwitchId> silentForMs;
+  private final long arrivedMs;
   private final long usualBeginMs;
   private final Map<SwitchId, Long> forSwitchMs = new HashMap<>(0);
   private long forRoomMs;
@@ -21,10 +24,12 @@ final class WaitTimes {
   private long sinceMs;
 
   /** The clock must stop while this controller is paused, or can't hear the switches. */
-  WaitTimes(LongSupplier clockMs, long usualBeginMs) {
+  WaitTimes(LongSupplier clockMs, ToLongFunction<SwitchId> silentForMs, long usualBeginMs) {
+    this.silentForMs = silentForMs;
     this.clockMs = clockMs;
     this.usualBeginMs = usualBeginMs;
     sinceMs = clockMs.getAsLong();
+    arrivedMs = sinceMs;
   }
 
   Wait current() {
@@ -72,7 +77,12 @@ final class WaitTimes {
           case Wait.Switches _, Wait.Declined _ -> currentMs();
           default -> 0;
         };
-    return forSwitchMs.getOrDefault(id, 0L) + presentMs;
+    // A silent switch was in its way before that was found, and no repeat would do better.
+    long silentMs =
+        wait instanceof Wait.Switches
+            ? Math.min(silentForMs.applyAsLong(id), clockMs.getAsLong() - arrivedMs)
+            : 0;
+    return Math.max(forSwitchMs.getOrDefault(id, 0L) + presentMs, silentMs);
   }
 
   /** What the ledger took to begin its waves, as far as any attempt would have needed that. */

@@ -49,7 +49,11 @@ public final class SwitchDowntimes {
 
   /** How much longer the switch must be silent to have been so for that long; 0 if it has. */
   public long msUntilSilentFor(SwitchId id, long lengthMs) {
-    long silentMs = Math.max(0, listenedMs - silentSinceMs.getOrDefault(id, 0L));
-    return Math.max(0, lengthMs - silentMs);
+    return Math.max(0, lengthMs - silentForMs(id));
+  }
+
+  /** It is 0 while its agent is connected. */
+  public long silentForMs(SwitchId id) {
+    return Math.max(0, listenedMs - silentSinceMs.getOrDefault(id, 0L));
   }
 }
