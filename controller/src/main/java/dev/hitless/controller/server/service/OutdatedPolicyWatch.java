@@ -41,12 +41,13 @@ public final class OutdatedPolicyWatch implements Runnable {
   private static final int MOST_NAMED = 20;
 
   /**
+   * @param level the format level by which they were judged
    * @param tenants in the order of their names
    * @param isComplete whether all tenants have been looked at
    * @param lastRollback the number of the commit up to which rollbacks have been looked at
    */
-  record Found(List<String> tenants, boolean isComplete, long lastRollback) {
-    static final Found NOTHING_YET = new Found(List.of(), false, 0);
+  record Found(int level, List<String> tenants, boolean isComplete, long lastRollback) {
+    static final Found NOTHING_YET = new Found(0, List.of(), false, 0);
   }
 
   private final CoreQueries coreQueries;
@@ -72,14 +73,15 @@ public final class OutdatedPolicyWatch implements Runnable {
 
   /** They include those that have been rolled back since the watch last looked. */
   static Set<String> present(CoreQueries coreQueries, Readiness readiness) {
-    if (!Feature.OUTDATED_POLICY_ALARM.isOnAt(readiness.level())) {
+    int level = coreQueries.read(ledger -> ledger.ownership().level());
+    if (!Feature.OUTDATED_POLICY_ALARM.isOnAt(level)) {
       throw ProblemException.invalid(
           "outdated policies are looked for from format level %d on. Raise the level first"
               .formatted(Feature.OUTDATED_POLICY_ALARM.since()));
     }
     Found found = readiness.outdatedTenants();
     Collection<TenantId> unseen = rolledBackAfter(found.lastRollback(), coreQueries).values();
-    if (!found.isComplete() || unseen.size() == TENANTS_AT_ONCE) {
+    if (found.level() != level || !found.isComplete() || unseen.size() == TENANTS_AT_ONCE) {
       throw ProblemException.askLater(
           "the search for outdated policies goes on, at about 10,000 tenants a minute");
     }
@@ -111,7 +113,7 @@ public final class OutdatedPolicyWatch implements Runnable {
   private void watchAt(int level) throws InterruptedException {
     Path doneFile = data.resolve("policies-checked-at-level-" + level);
     boolean isDone = Files.exists(doneFile);
-    List<String> outdated = isDone ? List.of() : findAll();
+    List<String> outdated = isDone ? List.of() : findAll(level);
     alarmOf(outdated).ifPresent(LOG::warn);
     long lastRollback = 0;
     while (readiness.level() == level) {
@@ -120,9 +122,9 @@ public final class OutdatedPolicyWatch implements Runnable {
       var suspects = new TreeSet<>(outdated);
       rolledBack.values().forEach(id -> suspects.add(id.value()));
       lastRollback = rolledBack.isEmpty() ? seen : rolledBack.lastKey();
-      readiness.setOutdatedTenants(new Found(outdated, true, seen));
+      readiness.setOutdatedTenants(new Found(level, outdated, true, seen));
       outdated = outdatedOf(suspects);
-      readiness.setOutdatedTenants(new Found(outdated, true, lastRollback));
+      readiness.setOutdatedTenants(new Found(level, outdated, true, lastRollback));
       if (outdated.isEmpty() && !isDone) {
         isDone = true;
         noteDone(doneFile);
@@ -131,7 +133,7 @@ public final class OutdatedPolicyWatch implements Runnable {
         Thread.sleep(BETWEEN_PASSES);
       }
     }
-    readiness.setOutdatedTenants(new Found(outdated, false, lastRollback));
+    readiness.setOutdatedTenants(new Found(level, outdated, false, lastRollback));
   }
 
   private static void noteDone(Path doneFile) {
@@ -148,12 +150,12 @@ public final class OutdatedPolicyWatch implements Runnable {
         core -> core.ledger().rolledBackTenants().after(commit, TENANTS_AT_ONCE));
   }
 
-  private List<String> findAll() throws InterruptedException {
+  private List<String> findAll(int level) throws InterruptedException {
     var found = new ArrayList<String>();
     List<String> names = namesAfter(Optional.empty());
     while (!names.isEmpty()) {
       found.addAll(outdatedOf(names));
-      readiness.setOutdatedTenants(new Found(List.copyOf(found), false, 0));
+      readiness.setOutdatedTenants(new Found(level, List.copyOf(found), false, 0));
       names = namesAfter(Optional.of(new TenantId(names.getLast())));
     }
     return found;

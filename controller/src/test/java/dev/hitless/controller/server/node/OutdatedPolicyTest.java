@@ -103,6 +103,30 @@ class OutdatedPolicyTest {
     }
   }
 
+  @Test
+  void justAfterARaiseNoAnswerComesFromTheSearchOfTheLevelBefore(@TempDir Path folder)
+      throws Exception {
+    List<ControllerSettings> settings = InProcessCluster.in(folder, List.of("c1"));
+    Path note =
+        settings
+            .getFirst()
+            .dataDirectory()
+            .resolve("policies-checked-at-level-" + FormatLevel.LOWEST);
+    try (var cluster =
+        new TestCluster(settings, node -> TestCluster.foundAt(FormatLevel.LOWEST, node))) {
+      await().atMost(TestCluster.PATIENCE).until(() -> Files.exists(note));
+      commitWithoutTracking(cluster, "bank", FILE.formatted("bank", 10, "true"));
+      Rest admin = cluster.api(0);
+      admin.send("POST", "/v1/switches/dead/evict", "{}").ok();
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .untilAsserted(() -> admin.send("POST", "/v1/cluster/raise-level", "{}").ok());
+
+      assertThat(admin.get("/v1/tenants?outdated=true").ok().findValuesAsText("tenant"))
+          .containsExactly("bank");
+    }
+  }
+
   private static String alarms(Rest reader) {
     return reader.get("/v1/cluster").ok().path("alarms").toString();
   }
