@@ -28,6 +28,7 @@ import dev.hitless.policy.RouteTable;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Mark;
+import dev.hitless.wire.agent.Survey;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -285,6 +286,10 @@ final class DriftRepair {
 
   EntryForms forms() {
     return forms;
+  }
+
+  SwitchSettings settingsOf(Survey survey) {
+    return SwitchSettings.of(survey, capacity);
   }
 
   boolean isNews(SwitchSettings offered) {

@@ -94,7 +94,8 @@ final class Fence {
           tables.raiseMark(orderQueue.peek().getMark());
         }
         driftRepair.adopt(
-            SwitchSettings.of(orderQueue.peek().getSurvey()), error -> decline(orderQueue, error));
+            driftRepair.settingsOf(orderQueue.peek().getSurvey()),
+            error -> decline(orderQueue, error));
         return;
       }
       Optional<RouteTable> routes = routesIn(orderQueue.peek());
@@ -134,7 +135,7 @@ final class Fence {
     return order.hasSurvey()
         && order.getEpoch() == epoch.value()
         && SwitchSettings.isSensible(order.getSurvey())
-        && driftRepair.isNews(SwitchSettings.of(order.getSurvey()));
+        && driftRepair.isNews(driftRepair.settingsOf(order.getSurvey()));
   }
 
   /** An agent's first survey must write nothing, unless something changed while it had none. */

@@ -29,14 +29,15 @@ record SwitchSettings(
     return new SwitchSettings(-1, linkPorts, farEnds, capacity, key, level, guards, turnsBfd);
   }
 
-  static SwitchSettings of(Survey survey) {
+  /** Takes the capacity that the switch has had so far, or 0 if that is not known. */
+  static SwitchSettings of(Survey survey, int capacity) {
     var farEnds = new TreeMap<Integer, Long>();
     survey.getCablesList().forEach(cable -> farEnds.put(cable.getPort(), cable.getFarEnd()));
     return new SwitchSettings(
         survey.getRevision(),
         new TreeSet<>(survey.getLinkPortsList()),
         farEnds,
-        survey.getCapacity(),
+        Math.max(survey.getCapacity(), survey.getKeepsCapacity() ? capacity : 0),
         DigestKeys.read(survey.getDigestKey()),
         survey.getLevel(),
         GuardEntries.of(survey.getGuards()),

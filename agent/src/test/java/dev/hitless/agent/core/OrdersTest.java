@@ -153,6 +153,20 @@ class OrdersTest {
   }
 
   @Test
+  void aRestoreLowersTheCapacityOnlyWhenItHasEnded() {
+    agent.ask(write(1, 7, settled(1, forwarding(0, 30))));
+    Order.Builder survey = Examples.survey(1, 10);
+    survey.getSurveyBuilder().setRevision(2).setKeepsCapacity(true);
+    agent.ask(survey);
+    assertThat(agent.ask(write(1, 8, settled(1, forwarding(0, 5)))).hasWritten()).isTrue();
+
+    survey.getSurveyBuilder().setRevision(3).setKeepsCapacity(false);
+    agent.ask(survey);
+
+    assertThat(rig.askedCapacity).isEqualTo(10);
+  }
+
+  @Test
   void aFullTableStillTakesSmallSwapsAndDeletes() {
     Slice large = forwarding(0, Rig.CAPACITY - 1);
     Slice swapped = forwarding(1, Rig.CAPACITY - 1);

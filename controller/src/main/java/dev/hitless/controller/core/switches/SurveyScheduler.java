@@ -153,6 +153,7 @@ public final class SurveyScheduler {
         .setLevel(ledger.ownership().level())
         .setTurnsBfd(!ledger.fabric().labels().isEmpty())
         .setCapacity(spec.capacity())
+        .setKeepsCapacity(ledger.quarantines().isRestoring())
         .setGuards(ledger.guards())
         .setDigestKey(DigestKeys.write(ledger.digestKey(switchId)));
   }
