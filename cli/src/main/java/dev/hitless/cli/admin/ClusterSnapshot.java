@@ -113,6 +113,13 @@ record ClusterSnapshot(List<ClusterStatus> answers, List<SwitchStatus> switches)
         .toList();
   }
 
+  /** They are not waited for either, but come back with whatever release they had. */
+  Stream<String> isolatedAndDown() {
+    return switches.stream()
+        .filter(each -> !each.getReachable() && each.getEvicted() && each.hasIsolation())
+        .map(SwitchStatus::getId);
+  }
+
   List<String> quarantined() {
     return switches.stream().filter(SwitchStatus::hasQuarantine).map(SwitchStatus::getId).toList();
   }

@@ -133,11 +133,14 @@ final class RollingUpgrade {
   private final Group hubs;
   private final Group agents;
   private final KnownAlarms alarms;
+  private ClusterSnapshot lastWell;
+  private List<String> restartingAgents = List.of();
 
   private RollingUpgrade(UpgradeOptions options, Outside outside, ClusterSnapshot start) {
     this.options = options;
     this.outside = outside;
     this.start = start;
+    lastWell = start;
     alarms = new KnownAlarms(start.answers());
     var asking = UpgradeLease.newBuilder().setKeepDue(true);
     List<Integer> earlier = options.resume || !options.dryRun ? outside.lease(asking) : List.of();
@@ -282,6 +285,7 @@ final class RollingUpgrade {
     long beganMs = outside.nowMs();
     leaseFor(stepMs());
     group.restarted.addAll(names);
+    restartingAgents = group == agents ? List.copyOf(names) : List.of();
     outside.say(
         "%s, %d of %d: restarting %s"
             .formatted(
@@ -314,7 +318,8 @@ final class RollingUpgrade {
         now.orElseThrow().controllers().stream()
             .filter(node -> node.trouble().isEmpty())
             .forEach(node -> notes.endRestart(node.name()));
-        return now.orElseThrow();
+        lastWell = now.orElseThrow();
+        return lastWell;
       }
       if (now.isPresent()
           && outside.nowMs() - beganMs >= RETURN_PATIENCE_MS
@@ -380,7 +385,11 @@ final class RollingUpgrade {
         .filter(each -> each.getCutFromCount() > 0)
         .map(each -> each.getName() + " is cut from " + Phrases.some(each.getCutFromList()))
         .forEach(troubles::add);
-    alarms.newIn(now.answers()).forEach(alarm -> troubles.add("there is a new alarm: " + alarm));
+    Stream.concat(
+            alarms.newIn(now.answers()).stream(),
+            KnownAlarms.interfacesLost(lastWell.answers(), now.answers(), restartingAgents)
+                .stream())
+        .forEach(alarm -> troubles.add("there is a new alarm: " + alarm));
     now.quarantined().stream()
         .filter(id -> !start.quarantined().contains(id))
         .forEach(id -> troubles.add(id + " has been quarantined"));
@@ -404,7 +413,10 @@ final class RollingUpgrade {
 
   private String conclusion(ClusterSnapshot now) {
     List<String> left =
-        Stream.of(controllers, hubs, agents).flatMap(each -> each.left(now)).toList();
+        Stream.concat(
+                Stream.of(controllers, hubs, agents).flatMap(each -> each.left(now)),
+                now.isolatedAndDown())
+            .toList();
     if (!left.isEmpty()) {
       return "Not restarted on release %s, or unreachable: %s."
           .formatted(options.release, Phrases.some(left));

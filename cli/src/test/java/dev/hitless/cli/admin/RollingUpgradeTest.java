@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RollingUpgradeTest implements RollingUpgrade.Outside {
@@ -231,6 +232,51 @@ class RollingUpgradeTest implements RollingUpgrade.Outside {
     mishaps.put("c1", () -> cluster.setAlarms(0, unheard.formatted(4, "s2")));
 
     assertStops(Exit.PARTLY_DONE, "new alarm: nothing has been heard from 4", "c2", "c3", "c1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "s1 port %d is closed: no interface has it, %d more ports are missing or changed",
+    "the link between s1:%d and s2:1 is down, %d more links are down",
+    "s1:%d leads to s3:1, %d more links are wrong or silent"
+  })
+  void anAlarmThatMovesUpIntoTheFirstTenIsOld(String named, String rest) {
+    showAlarms(named, rest, 1, 12);
+    mishaps.put("c2", () -> showAlarms(named, rest, 2, 12));
+    mishaps.put("c3", () -> showAlarms(named, rest, 3, 12));
+    mishaps.put("c1", () -> showAlarms(named, rest, 0, 12));
+
+    assertStops(Exit.PARTLY_DONE, "new alarm: " + named.formatted(0), "c2", "c3", "c1");
+  }
+
+  @Test
+  void aTenantsMachineThatIsOffStopsItOnlyIfItGoesWithItsAgentsRestart() {
+    String named = "s2 port %d is closed: the switch has no free interface with external_ids:x";
+    String rest = "%d more ports are missing or changed";
+    mishaps.put("c2", () -> showAlarms(named, rest, 1, 12));
+    mishaps.put("s1", () -> showAlarms(named, rest, 2, 20));
+    mishaps.put("s2", () -> showAlarms(named, rest, 1, 20));
+
+    assertStops(Exit.PARTLY_DONE, "new alarm: s2 port 1 is", "c2", "c3", "c1", "s1", "s2 s3");
+  }
+
+  private void showAlarms(String named, String rest, int first, int last) {
+    cluster.clearAlarms();
+    IntStream.rangeClosed(first, last)
+        .limit(10)
+        .forEach(n -> cluster.addAlarms(named.formatted(n)));
+    if (last - first >= 10) {
+      cluster.addAlarms(rest.formatted(last - first - 9));
+    }
+  }
+
+  @Test
+  void anIsolatedSwitchThatIsDownIsNotWaitedForButNamed() throws InterruptedException {
+    agent("s8").setReachable(false).clearRelease().setEvicted(true).getIsolationBuilder();
+
+    upgrade();
+
+    assertThat(lastSaid).endsWith("or unreachable: s8.");
   }
 
   @Test

@@ -110,7 +110,10 @@ public record PortStatuses(ConnectedAgents agents) {
             .equals(attachment.interfaceId());
   }
 
-  /** The missing ones first. A port without a carrier is no alarm: its machine may be off. */
+  /**
+   * The missing ones first, but last those whose machines may only be off. A port without a carrier
+   * is no alarm at all, for that reason.
+   */
   List<String> alarms(Principal reader) {
     if (!reader.seesAll()) {
       return List.of();
@@ -126,7 +129,8 @@ public record PortStatuses(ConnectedAgents agents) {
               port -> troubled.add(port.toBuilder().setSwitch(agent.switchId().value()).build()));
     }
     troubled.sort(
-        Comparator.comparing((PortStatus port) -> port.getState() != State.MISSING)
+        Comparator.comparing(PortStatuses::lacksItsMachine)
+            .thenComparing(port -> port.getState() != State.MISSING)
             .thenComparing(PortStatus::getSwitch));
     var alarms = new ArrayList<String>();
     troubled.stream().limit(MAX_ALARMS).map(PortStatuses::message).forEach(alarms::add);
@@ -220,8 +224,14 @@ public record PortStatuses(ConnectedAgents agents) {
     };
   }
 
+  private static boolean lacksItsMachine(PortStatus port) {
+    return port.getState() == State.MISSING
+        && port.getPort() >= InterfaceIds.FIRST_PORT
+        && port.getInterface().startsWith("iface-id:");
+  }
+
   private static String whyClosed(PortStatus port) {
-    if (port.getPort() >= InterfaceIds.FIRST_PORT && port.getInterface().startsWith("iface-id:")) {
+    if (lacksItsMachine(port)) {
       return "is closed: the switch has no free interface with external_ids:"
           + port.getInterface().replaceFirst(":", "=");
     }
