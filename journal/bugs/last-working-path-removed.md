@@ -8,7 +8,8 @@
 
 **The fix.** The controller that proposes an edit judges it again without the links that are new, closed or down, and once more with those that may only stall. The ledger is as it was, so no level is needed.
 
-**What is left.** A link that fails while the record is on its way, and a commit that begins to use the path just then, are not seen.
+**A commit that began to use the path just then** was at first not seen (11-N12). From level 14 the record names the links that don't work, and the ledger judges it again by those. `aCommitThatBeginsWhileTheEditIsOnItsWayKeepsItsLastWorkingPath` shows it.
+A link that fails while the record is on its way can't be foreseen, and does the same harm as one that fails just afterwards.
 
 **The tests.** `LastWorkingPathTest`, whose refusals failed without the fix.
 

@@ -120,6 +120,12 @@ public enum Feature {
    */
   REMOVALS_SOUGHT_EVERYWHERE(FormatLevel.ELEVENTH_RELEASE),
 
+  /** An edit of the fabric names the links that don't work, and the ledger judges it by those. */
+  RECORDED_DEAD_LINKS(FormatLevel.ELEVENTH_RELEASE),
+
+  /** A restore ends the isolations that only its backup still has. */
+  RESTORED_RETURNS(FormatLevel.ELEVENTH_RELEASE),
+
   /** A commit goes on without an isolated switch, and without a late edge that may lag. */
   LAGGING_EDGES(FormatLevel.EIGHTH_RELEASE),
 

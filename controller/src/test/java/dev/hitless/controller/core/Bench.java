@@ -344,8 +344,12 @@ final class Bench {
   }
 
   CallId administer(AdminRecord.Builder change, long deadlineMs) {
+    return administerAt(controllers.lastKey(), change, deadlineMs);
+  }
+
+  CallId administerAt(ControllerId at, AdminRecord.Builder change, long deadlineMs) {
     var id = new CallId(++lastId);
-    tell(controllers.lastKey(), new Event.Administered(id, change.build(), deadlineMs));
+    tell(at, new Event.Administered(id, change.build(), deadlineMs));
     return id;
   }
 

@@ -3,6 +3,7 @@ package dev.hitless.controller.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
+import dev.hitless.controller.core.isolation.StatedEvictions;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
@@ -64,6 +65,40 @@ class IsolationTest extends IsolatingEast {
       submit(call(new Change.Builder().put(EAST, rule(2 + number)), Stage.COMMITTED));
       bench.run(80);
     }
+  }
+
+  @Test
+  void itReturnsThoughACommitThatChangesItWaitsForAnotherSwitch() {
+    isolateEast();
+    assertCommitted(commit(new Change.Builder().put(EAST, rule(2)), Stage.COMMITTED));
+    CallId waiting =
+        submit(
+            call(needing(WEST, rule(3)).put(EAST, rule(3)), Stage.COMMITTED).setTimeoutMs(80_000));
+    bench.runUntil(() -> acme().open().isPresent());
+    bench.disconnect(WEST);
+    bench.run(2_000);
+
+    lightEast();
+    bench.run(5_000);
+
+    assertThat(isolated()).isEmpty();
+    bench.connect(WEST);
+    assertCommitted(bench.await(waiting));
+  }
+
+  @Test
+  void anOperatorsEvictionCountsOnlyUntilItHasReturned() {
+    isolateEast();
+    assertThat(StatedEvictions.in(bench.ledger())).isEmpty();
+    bench.await(bench.administer(StatedEvictions.noteOf(EAST)));
+    assertThat(StatedEvictions.in(bench.ledger())).containsExactly(EAST);
+
+    lightEast();
+    bench.runUntil(() -> isolated().isEmpty());
+    bench.run(13_000);
+    isolateEast();
+
+    assertThat(StatedEvictions.in(bench.ledger())).isEmpty();
   }
 
   @Test

@@ -2,10 +2,12 @@ package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Cabling;
+import dev.hitless.wire.peer.Stage;
 import org.junit.jupiter.api.Test;
 
 class LastWorkingPathTest extends TwoSpines {
@@ -37,6 +39,17 @@ class LastWorkingPathTest extends TwoSpines {
     bench.connect(north);
     bench.runUntil(() -> bench.ledger().unready().isEmpty());
     putFabric(three);
+  }
+
+  @Test
+  void aCommitThatBeginsWhileTheEditIsOnItsWayKeepsItsLastWorkingPath() {
+    assertCommitted(commit(new Change.Builder().delete(WEST, towards(EAST)), Stage.COLLECTED));
+    say(WEST, Cabling.newBuilder().addNoCarrier(TO_CORE));
+    bench.recordsHeldUntilMs = bench.nowMs() + 100;
+    submit(call(new Change.Builder().put(WEST, towards(EAST)), Stage.IN_FORCE));
+    bench.run(50);
+
+    assertRefused(linked().remove(SPINE));
   }
 
   @Test

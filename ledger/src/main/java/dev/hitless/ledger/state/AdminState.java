@@ -470,6 +470,9 @@ final class AdminState {
           .forEach(key -> put(Setting.newBuilder().setKey(key).build(), level));
     }
     distrusted.removeAll(Tenant.idsOf(accept.getTrustedAgainList()));
+    Set<SwitchId> returned = Tenant.idsOf(accept.getReturnedList());
+    evicted.removeAll(returned);
+    isolatedSwitches.endIsolations(returned);
     keepClosed(accept.getKeptClosedList());
     distrust(without);
     isolatedSwitches.isolations().noteLostHistory(isolatedSwitches.isolations().all().keySet());
@@ -485,7 +488,13 @@ final class AdminState {
   }
 
   private void keepClosed(List<ClosedPort> ports) {
-    ports.forEach(each -> keptClosed.add(new Port(new SwitchId(each.getSwitch()), each.getPort())));
+    keptClosed.addAll(portsOf(ports));
+  }
+
+  private static List<Port> portsOf(List<ClosedPort> ports) {
+    return ports.stream()
+        .map(each -> new Port(new SwitchId(each.getSwitch()), each.getPort()))
+        .toList();
   }
 
   void holdAfterForcedStart(long timeMs) {
@@ -567,7 +576,10 @@ final class AdminState {
       obstacle = obstacle.or(change::obstacleOfTwins);
     }
     if (put.getKeepsLastPaths() && !mayCut) {
-      obstacle = obstacle.or(change::obstacleOfLastPaths);
+      obstacle =
+          obstacle
+              .or(change::obstacleOfLastPaths)
+              .or(() -> change.obstacleOfWorkingPaths(() -> unusableLinksOf(put)));
     }
     if (EarlierRules.REMOVAL_NEEDS_POWER_OFF.isOnAt(level) && !put.getPoweredOff()) {
       obstacle = obstacle.or(change::obstacleOfPins);
@@ -615,6 +627,12 @@ final class AdminState {
       StoredFabric.save(store, patch);
     }
     return obstacle;
+  }
+
+  private List<ClosedLinks> unusableLinksOf(PutFabric put) {
+    return put.getUnusableList().stream()
+        .map(each -> unreadyLinks().and(portsOf(each.getPortsList())))
+        .toList();
   }
 
   /**

@@ -178,6 +178,12 @@ public final class IsolatedSwitches {
     closing.removeAll(done);
   }
 
+  /** They have yet to hear which of their links to other switches are closed. */
+  void endIsolations(Set<SwitchId> returned) {
+    isolations.removeAll(returned);
+    switches.removeAll(returned);
+  }
+
   /** It has heard which links are closed, and holds no slice. */
   void removeBlank(SwitchId id) {
     isolations.beginRefill(id);

@@ -176,7 +176,7 @@ public final class Tenant {
    * Whether it is a leftover for any other reason than that the open wave changes it. Under load
    * some wave that does is nearly always open.
    */
-  boolean mayHaveGoneOnWithout(SwitchId id) {
+  public boolean mayHaveGoneOnWithout(SwitchId id) {
     return leftovers.contains(id)
         && (foundWrong == null
             || foundWrong.contains(id)

@@ -16,6 +16,7 @@ import dev.hitless.policy.Policy;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.Feature;
+import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Retention;
 import dev.hitless.wire.ledger.TrailEntry;
@@ -91,6 +92,7 @@ public final class LedgerReplica {
   private final long incarnation;
   private final Retention retention;
   private final Outbox out;
+  private final AdminTurns adminTurns = new AdminTurns();
   private final Map<Long, Proposal> proposals = new LinkedHashMap<>();
   private final ClusterClock clocks;
   private final FlipTimes flips = new FlipTimes();
@@ -241,6 +243,11 @@ public final class LedgerReplica {
     return proposal;
   }
 
+  /** Whether an administrative record of that kind should wait for one that keeps losing. */
+  public boolean mustYield(AdminRecord.KindCase kind) {
+    return adminTurns.mustYield(self.value(), kind, out.nowMs());
+  }
+
   /** Out of touch, such records would only pile up, and the commit gets nowhere either. */
   public void enterBegunCommit(TrailEntry begun) {
     if (isInTouch() && ledger().has(Feature.BEGUN_COMMIT_RECORDS)) {
@@ -256,6 +263,9 @@ public final class LedgerReplica {
     Proposal awaited = isOwn ? proposals.get(record.getSequence()) : null;
     Applied applied =
         applyAndTimeFlips(record, awaited == null ? Optional.empty() : awaited.drafted);
+    if (record.hasAdmin()) {
+      adminTurns.onApplied(record, applied instanceof Applied.Stale, out.nowMs());
+    }
     if (isOwn) {
       // Every controller times each tick, and only two are needed.
       if (applied instanceof Applied.Stale && !record.hasTick()) {

@@ -1,16 +1,19 @@
 package dev.hitless.controller.core.restore;
 
 import dev.hitless.controller.core.guard.LostGuards;
+import dev.hitless.ledger.state.IsolatedSwitches;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
+import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Highest;
 import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.ClosedPort;
+import dev.hitless.wire.ledger.Isolation;
 import dev.hitless.wire.ledger.Quarantine;
 import dev.hitless.wire.ledger.ReleaseSwitches;
 import java.util.ArrayList;
@@ -164,11 +167,24 @@ public final class RestorePlanner {
   /** What a confirmation would cost, besides the lost commits. */
   public List<String> warnings() {
     var warnings = new ArrayList<>(new LostGuards(hellos.values(), ledger).warnings());
-    List<SwitchId> shutOut = shutOut(stillLinked(List.of()));
+    List<SwitchId> shutOut =
+        shutOut(stillLinked(List.of())).stream()
+            .filter(id -> !ledger.isolatedSwitches().contains(id))
+            .toList();
     if (!shutOut.isEmpty()) {
       warnings.add(
           "The lost history has closed links to %s. They hold old rules. All links of each %s stay closed until the restore has ended, and the tenants that go back to it lose packets until then."
               .formatted(named(shutOut), restoresSpines() ? "edge among them" : "of them"));
+    }
+    List<String> returned = returned(List.of());
+    List<SwitchId> isolated =
+        ledger.isolatedSwitches().all().stream()
+            .filter(id -> heard.containsKey(id) && !returned.contains(id.value()))
+            .toList();
+    if (!isolated.isEmpty()) {
+      warnings.add(
+          "This ledger has isolated %s. Their links stay closed at least until the restore has ended. Afterwards see: hitless switch list --isolated"
+              .formatted(named(isolated)));
     }
     return warnings;
   }
@@ -281,6 +297,37 @@ public final class RestorePlanner {
         && (farEnds.isEmpty() || !farEnds.stream().allMatch(this::mayBeClosed));
   }
 
+  /**
+   * Whether the ledger keeps it out, or is about to, and a trusted neighbour has opened a link to
+   * it since. Trusting it then lets no packet get anywhere new either.
+   */
+  private boolean hasReturned(SwitchId id, List<String> without) {
+    boolean isLeaving = ledger.isolations().stageOf(id) == Isolation.Stage.LEAVING;
+    return ledger.has(Feature.RESTORED_RETURNS)
+        && (isLeaving || ledger.distrusts(id))
+        && heard.containsKey(id)
+        && isAsItSaid(id)
+        && !without.contains(id.value())
+        && !(ledger.quarantines().current().get(id) instanceof Quarantine quarantine
+            && quarantine.getReason() != Quarantine.Reason.UNKNOWN_MARK)
+        && farEnds(id, without).stream()
+            .anyMatch(end -> isOpenAtATrustedSwitch(end) && (isLeaving || wasOpenedAgain(end, id)));
+  }
+
+  private boolean isOpenAtATrustedSwitch(Port port) {
+    return hellos.get(port.switchId()) instanceof Hello hello
+        && hello.getLinkPortsList().contains(port.number())
+        && isAsItSaid(port.switchId())
+        && !ledger.distrusts(port.switchId());
+  }
+
+  /** And not just left open by a neighbour that has yet to hear of the isolation. */
+  private boolean wasOpenedAgain(Port farEnd, SwitchId id) {
+    IsolatedSwitches isolated = ledger.isolatedSwitches();
+    return !isOfThisHistory(farEnd)
+        || (isolated.contains(id) && !isolated.closing().contains(farEnd.switchId()));
+  }
+
   private List<Port> farEnds(SwitchId id, List<String> without) {
     return ledger.fabric().require(id).links().values().stream()
         .map(Fabric.LinkEnd::peer)
@@ -343,6 +390,7 @@ public final class RestorePlanner {
             .addAllShutOut(
                 shutOut.stream().filter(id -> restoresSpines() && !without.contains(id)).toList())
             .addAllTrustedAgain(stillLinked)
+            .addAllReturned(returned(without))
             .addAllKeptClosed(keptClosed)
             .addAllFoundGuards(guards.found())
             .addAllLiftedGuards(guards.lifted())
@@ -373,9 +421,18 @@ public final class RestorePlanner {
   }
 
   private List<String> stillLinked(List<String> without) {
-    return ledger.quarantines().current().values().stream()
-        .filter(each -> isStillLinked(each, without))
-        .map(Quarantine::getSwitch)
+    Stream<String> quarantined =
+        ledger.quarantines().current().values().stream()
+            .filter(each -> isStillLinked(each, without))
+            .map(Quarantine::getSwitch);
+    return Stream.concat(quarantined, returned(without).stream()).distinct().toList();
+  }
+
+  private List<String> returned(List<String> without) {
+    return ledger.fabric().switches().stream()
+        .filter(each -> hasReturned(each.id(), without))
+        .filter(each -> !isShutOut(each, lostRestores() > 0, true))
+        .map(each -> each.id().value())
         .toList();
   }
 

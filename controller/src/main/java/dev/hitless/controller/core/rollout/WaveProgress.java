@@ -10,6 +10,7 @@ import dev.hitless.ledger.state.Wave;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.ledger.Commit;
+import dev.hitless.wire.ledger.Isolation;
 import dev.hitless.wire.ledger.Step;
 import java.util.List;
 import java.util.Optional;
@@ -151,12 +152,22 @@ final class WaveProgress {
   boolean isInTheWay(Wave wave, long begunMs) {
     return timer.reached(begunMs + YIELD_MS)
         && unprepared(wave).stream().anyMatch(sliceWriter::isStuck)
-        && (wave.steps().size() > 1 || holdsOthersUp(wave) || holdsARepairUp(wave));
+        && (wave.steps().size() > 1
+            || holdsOthersUp(wave)
+            || holdsARepairUp(wave)
+            || holdsAReturnUp());
   }
 
   /** The committed slice may fit without the wave's, and is cleared only while none is open. */
   private boolean holdsARepairUp(Wave wave) {
     return unprepared(wave).stream().anyMatch(sliceWriter::isDecliningRepair);
+  }
+
+  /** Likewise, an isolated switch catches up with what it has missed only while none is open. */
+  private boolean holdsAReturnUp() {
+    return replica.ledger().isolatedSwitches().all().stream()
+        .filter(id -> replica.ledger().isolations().stageOf(id) != Isolation.Stage.AWAITING_REBOOT)
+        .anyMatch(id -> tenant.mayHaveGoneOnWithout(id) && !sliceWriter.isStuck(id));
   }
 
   /** Ends the wave's commits whose time is up, and notes for the others what it waited for. */

@@ -12,6 +12,7 @@ import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.isolation.Isolator;
+import dev.hitless.controller.core.isolation.StatedEvictions;
 import dev.hitless.controller.core.restore.RestorePlanner;
 import dev.hitless.controller.core.switches.AgentSessions;
 import dev.hitless.controller.core.switches.SurveyScheduler;
@@ -23,13 +24,16 @@ import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
+import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.LinkFaults;
 import dev.hitless.wire.api.LinkStatus;
 import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.ClosedPorts;
 import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.Isolation;
 import dev.hitless.wire.ledger.LedgerRecord;
+import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.ledger.SwitchesReady;
 import dev.hitless.wire.peer.Answer;
@@ -42,6 +46,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -204,36 +209,44 @@ public final class AdminProposer {
           AdminRecord.newBuilder().setHold(Hold.Cause.FORCED_START),
           applied -> startedByForce = applied instanceof Applied.Stale);
     } else if (proposal == null && replica.hasJoined()) {
-      if (first != null && first.change().hasAcceptLedger()) {
-        accept(first);
-      } else if (first != null
-          && first.change().hasHold()
-          && replica.ledger().quarantines().isRestoring()) {
-        refuseFirst(
-            "a restore is under way, which a hold can't stop. Hold the cluster once it has finished: hitless cluster status");
-      } else if (first != null && first.change().hasIsolate()) {
-        isolate(first);
-      } else if (first != null && first.change().hasRelease()) {
-        acceptance()
-            .objectionTo(first.change().getRelease())
-            .ifPresentOrElse(this::refuseFirst, () -> propose(first));
-      } else if (first != null && !first.change().getSetting().getMakerKey().isEmpty()) {
-        makeToken(first);
-      } else if (first != null && !awaitsCollection(first)) {
-        propose(first);
-      } else if (!heard.isEmpty() || blankReturns.hasNews()) {
-        proposeReady();
-      }
+      proposeNext(first == null || replica.mustYield(first.change().getKindCase()) ? null : first);
     }
     if (out.nowMs() >= nextSurveyMs) {
       nextSurveyMs = out.nowMs() + RESURVEY_MS;
       recent.keepOnly(id -> (isAwaited(id) || isRefilling(id)) && sessions.reaches(id));
       Ledger ledger = replica.ledger();
+      if (proposal == null && queue.isEmpty() && replica.hasJoined() && replica.owns(0)) {
+        StatedEvictions.outdatedNote(ledger).ifPresent(removal -> propose(removal, _ -> {}));
+      }
       Stream.of(ledger.unready(), ledger.evicted(), ledger.isolatedSwitches().closing())
           .flatMap(Set::stream)
           .filter(id -> sessions.isOpen(id) && isAwaited(id))
           .forEach(sessions::surveyAgain);
       ledger.isolations().inStage(Isolation.Stage.REFILLING).forEach(sessions::surveyAgain);
+    }
+  }
+
+  private void proposeNext(@Nullable Queued first) {
+    if (first != null && first.change().hasAcceptLedger()) {
+      accept(first);
+    } else if (first != null
+        && first.change().hasHold()
+        && replica.ledger().quarantines().isRestoring()) {
+      refuseFirst(
+          "a restore is under way, which a hold can't stop. Hold the cluster once it has finished: hitless cluster status");
+    } else if (first != null && first.change().hasIsolate()) {
+      isolate(first);
+    } else if (first != null && first.change().hasRelease()) {
+      acceptance()
+          .objectionTo(first.change().getRelease())
+          .ifPresentOrElse(this::refuseFirst, () -> propose(first));
+    } else if (first != null && !first.change().getSetting().getMakerKey().isEmpty()) {
+      makeToken(first);
+    } else if (first != null && !awaitsCollection(first)) {
+      propose(first);
+    } else if ((!heard.isEmpty() || blankReturns.hasNews())
+        && !replica.mustYield(AdminRecord.KindCase.SWITCHES_READY)) {
+      proposeReady();
     }
   }
 
@@ -363,14 +376,29 @@ public final class AdminProposer {
     if (change.hasPutFabric()) {
       change.getPutFabricBuilder().setKeepsLastPaths(true);
     }
-    // The ledger checks this too, but doesn't know which links are down.
+    // The ledger checks this too, for a commit that begins meanwhile, if it is told of these links.
+    Supplier<List<ClosedLinks>> unusable =
+        () -> {
+          List<ClosedLinks> links = unusableLinks();
+          if (replica.ledger().has(Feature.RECORDED_DEAD_LINKS)) {
+            links.stream().distinct().forEach(each -> addTo(change.getPutFabricBuilder(), each));
+          }
+          return links;
+        };
     replica
         .ledger()
-        .lastPathTakenBy(change.getPutFabric(), this::unusableLinks)
+        .lastPathTakenBy(change.getPutFabric(), unusable)
         .or(() -> replica.ledger().usedLinkTakenBy(change.getPutFabric()))
         .ifPresentOrElse(
             obstacle -> refuseFirst(obstacle.refusal().getMessage()),
             () -> proposeFor(queued, change));
+  }
+
+  private static void addTo(PutFabric.Builder edit, ClosedLinks unusable) {
+    ClosedPorts.Builder ports = edit.addUnusableBuilder();
+    for (Port end : unusable.ends()) {
+      ports.addPortsBuilder().setSwitch(end.switchId().value()).setPort(end.number());
+    }
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.hitless.controller.server.service;
 
 import dev.hitless.controller.core.Controller;
+import dev.hitless.controller.core.isolation.StatedEvictions;
 import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.loop.CoreQueries;
 import dev.hitless.controller.server.stream.AgentConnection;
@@ -37,7 +38,7 @@ record LevelRaise(ServiceContext parts) {
     Stream.concat(ownership.members().keySet().stream(), parts.peers().others().stream())
         .filter(id -> ownership.supportedBy(id) < level)
         .forEach(id -> older.add(id.value()));
-    Set<SwitchId> evicted = parts.coreQueries().read(Ledger::evicted);
+    Set<SwitchId> evicted = parts.coreQueries().read(StatedEvictions::in);
     // An absent agent was found to understand it when it was raised the first time.
     int ofAbsent = parts.coreQueries().peek(Controller::lostLevel).orElse(0);
     if (ofAbsent < level) {

@@ -1,5 +1,6 @@
 package dev.hitless.controller.server.service;
 
+import dev.hitless.controller.core.isolation.StatedEvictions;
 import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.stream.AgentConnection;
 import dev.hitless.ledger.raft.Member;
@@ -9,6 +10,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.api.Problem;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Whether the agents' {@code --lone-controller} flags fit the number of voters. */
 record LoneControllerFlags(ServiceContext parts) {
@@ -35,9 +37,10 @@ record LoneControllerFlags(ServiceContext parts) {
   }
 
   private List<SwitchId> switchesWithAbsentAgents(Ledger ledger) {
+    Set<SwitchId> evicted = StatedEvictions.in(ledger);
     return ledger.fabric().switches().stream()
         .map(Fabric.Switch::id)
-        .filter(id -> ledger.bindings().hasServed(id) && !ledger.evicted().contains(id))
+        .filter(id -> ledger.bindings().hasServed(id) && !evicted.contains(id))
         .filter(id -> parts.agents().find(id).isEmpty())
         .toList();
   }

@@ -1,5 +1,6 @@
 package dev.hitless.controller.server.service;
 
+import dev.hitless.controller.core.isolation.StatedEvictions;
 import dev.hitless.controller.core.switches.CablingReports;
 import dev.hitless.controller.server.access.Principal;
 import dev.hitless.controller.server.api.LargeResponseLimit;
@@ -118,9 +119,10 @@ final class SwitchHandler {
     return change(
         call,
         () -> {
-          SwitchStatus.Builder status = recorded(new SwitchId(request.getId()));
-          return call.make(
-              AdminRecord.newBuilder().setEvict(request.getId()), status.setEvicted(true).build());
+          var id = new SwitchId(request.getId());
+          SwitchStatus.Builder status = recorded(id);
+          call.makePart(AdminRecord.newBuilder().setEvict(id.value()));
+          return call.make(StatedEvictions.noteOf(id), status.setEvicted(true).build());
         });
   }
 
