@@ -7,9 +7,10 @@ import java.util.Optional;
 
 /** The header of an agent's stream that is meant for another controller than the one dialled. */
 public final class RelayHeader {
+  public static final String NAME = "hitless-relay-bin";
+
   private static final Metadata.Key<Relay> KEY =
-      Metadata.Key.of(
-          "hitless-relay-bin", ProtoUtils.metadataMarshaller(Relay.getDefaultInstance()));
+      Metadata.Key.of(NAME, ProtoUtils.metadataMarshaller(Relay.getDefaultInstance()));
 
   private RelayHeader() {}
 

@@ -1,8 +1,6 @@
 package dev.hitless.agent.server.stream;
 
 import dev.hitless.agent.server.disk.RevokedFolder;
-import io.grpc.ManagedChannel;
-import io.grpc.netty.NettyChannelBuilder;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
@@ -31,33 +29,25 @@ public record ConnectionContext(
     HostResolver hostResolver,
     RevokedFolder revoked,
     Executor disk) {
-  private static final int MAX_MESSAGE_BYTES = 64 << 20;
-  private static final int WINDOW_BYTES = 4 << 20;
   private static final int CONNECT_TIMEOUT_MS = 1_000;
 
-  /** Whether anything listens there, for a fraction of what a channel costs. */
+  /** Whether anything listens there, for a fraction of what a connection with TLS costs. */
   ChannelFuture knock(InetSocketAddress address) {
-    return new Bootstrap()
-        .group(loop)
-        .channelFactory(NioSocketChannel::new)
-        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+    return dialer()
         .handler(new ChannelInboundHandlerAdapter())
         .connect(address)
         .addListener(ChannelFutureListener.CLOSE);
   }
 
-  /** A fresh channel for each attempt, because gRPC's own back-off starts at a second. */
-  ManagedChannel open(InetSocketAddress address) {
-    return NettyChannelBuilder.forAddress(address)
-        .eventLoopGroup(loop)
-        .channelType(NioSocketChannel.class)
-        .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-        .sslContext(tls)
-        .executor(loop)
-        .offloadExecutor(loop)
-        .disableRetry()
-        .flowControlWindow(WINDOW_BYTES)
-        .maxInboundMessageSize(MAX_MESSAGE_BYTES)
-        .build();
+  GrpcConnection open(InetSocketAddress address) {
+    return GrpcConnection.open(
+        dialer().option(ChannelOption.SO_KEEPALIVE, true), loop, tls, address);
+  }
+
+  private Bootstrap dialer() {
+    return new Bootstrap()
+        .group(loop)
+        .channelFactory(NioSocketChannel::new)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
   }
 }

@@ -5,8 +5,6 @@ import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Reports;
-import io.grpc.ConnectivityState;
-import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.netty.channel.ConnectTimeoutException;
 import java.net.ConnectException;
@@ -46,7 +44,7 @@ final class ControllerConnection implements ControllerStream.Listener {
   private boolean hasChallengedEarly;
   private int beatsNotObeyed;
   private @Nullable ControllerStream dialing;
-  private @Nullable ManagedChannel spare;
+  private @Nullable GrpcConnection spare;
 
   /** After each, the name's next address is tried: only IPv4 or only IPv6 may get through. */
   private int failedDials;
@@ -88,7 +86,7 @@ final class ControllerConnection implements ControllerStream.Listener {
 
   /** Of the stream in use. */
   Optional<EndorsementGate> clearance() {
-    return inUse().map(_ -> endorsementGate);
+    return Optional.ofNullable(current == null ? null : endorsementGate);
   }
 
   boolean hasWaiting() {
@@ -193,8 +191,8 @@ final class ControllerConnection implements ControllerStream.Listener {
       missed(Status.UNAVAILABLE.withDescription("its name doesn't resolve").withCause(notFound));
       return;
     }
-    ManagedChannel channel = spare;
-    if (channel == null || channel.getState(false) != ConnectivityState.READY) {
+    GrpcConnection channel = spare;
+    if (channel == null || !channel.takesCalls()) {
       dropSpare();
       try {
         channel = dialer.open(nextOf(hosts));
@@ -204,7 +202,7 @@ final class ControllerConnection implements ControllerStream.Listener {
       }
     }
     spare = null;
-    dialing = new ControllerStream(channel, dialer.loop(), this);
+    dialing = new ControllerStream(channel, this);
   }
 
   /** A controller that takes a stream says so at once. */
@@ -308,13 +306,13 @@ final class ControllerConnection implements ControllerStream.Listener {
     if (own == null) {
       return done;
     }
-    if (isSignOfLife(orders)
-        || orders.getOrdersList().stream().anyMatch(ControllerConnection::comesWithSign)) {
+    boolean isSign = isSignOfLife(orders);
+    if (isSign || comesWithSign(orders)) {
       own.setCutOff(orders.getCutOff());
     }
     if (orders.hasCountersignature()) {
       own.onCountersigned(orders.getCountersignature());
-    } else if (!isSignOfLife(orders) || controllerConnections.endorsementPolicy().obeys(own)) {
+    } else if (!isSign || controllerConnections.endorsementPolicy().obeys(own)) {
       if (!own.add(orders)) {
         own.call().hangUp();
       }
@@ -324,8 +322,13 @@ final class ControllerConnection implements ControllerStream.Listener {
     return done;
   }
 
-  private static boolean comesWithSign(Order order) {
-    return order.hasWrite() || order.hasCarried();
+  private static boolean comesWithSign(Orders orders) {
+    for (Order order : orders.getOrdersList()) {
+      if (order.hasWrite() || order.hasCarried()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean isSignOfLife(Orders orders) {
@@ -419,7 +422,7 @@ final class ControllerConnection implements ControllerStream.Listener {
 
   private void dropSpare() {
     if (spare != null) {
-      spare.shutdownNow();
+      spare.close();
       spare = null;
     }
   }

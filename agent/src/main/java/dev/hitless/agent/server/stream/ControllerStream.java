@@ -6,18 +6,12 @@ import dev.hitless.protocol.RelayHeader;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.trust.SeveralControllers;
-import dev.hitless.wire.agent.AgentStreamGrpc;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Relay;
 import dev.hitless.wire.agent.Reports;
-import io.grpc.CallOptions;
-import io.grpc.ClientCall;
-import io.grpc.Grpc;
-import io.grpc.ManagedChannel;
-import io.grpc.Metadata;
 import io.grpc.Status;
 import java.time.Duration;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -47,7 +41,7 @@ final class ControllerStream {
     void onEnded(ControllerStream call, Status status);
   }
 
-  private final ManagedChannel channel;
+  private final GrpcConnection channel;
   private final Executor loop;
   private final Optional<String> relayedTo;
 
@@ -57,7 +51,7 @@ final class ControllerStream {
   private final OrderPieces pieces = new OrderPieces();
   private final CompletableFuture<Void> decided = new CompletableFuture<>();
   private String controller = "";
-  private final ClientCall<Reports, Orders> grpc;
+  private final GrpcCall grpc;
   private long heardNanos = System.nanoTime();
   private long sentNanos = System.nanoTime();
   private Reports sign = Reports.getDefaultInstance();
@@ -68,33 +62,33 @@ final class ControllerStream {
   private boolean reported;
   private boolean ended;
 
-  ControllerStream(ManagedChannel channel, Executor loop, Listener listener) {
-    this(channel, loop, Optional.empty(), null, listener);
+  ControllerStream(GrpcConnection channel, Listener listener) {
+    this(channel, Optional.empty(), null, listener);
   }
 
   private ControllerStream(
-      ManagedChannel channel,
-      Executor loop,
+      GrpcConnection channel,
       Optional<String> relayedTo,
       @Nullable ControllerStream carrier,
       Listener listener) {
     this.carrier = carrier == null ? this : carrier;
     this.relayedTo = relayedTo;
     this.channel = channel;
-    this.loop = loop;
+    loop = channel.loop();
     grpc =
-        channel.newCall(AgentStreamGrpc.getConnectMethod(), CallOptions.DEFAULT.withExecutor(loop));
-    grpc.start(
-        new Callbacks(listener),
-        relayedTo
-            .map(name -> RelayHeader.write(Relay.newBuilder().setController(name).build()))
-            .orElseGet(Metadata::new));
-    grpc.request(1);
+        new GrpcCall(
+            channel,
+            relayedTo
+                .map(name -> Relay.newBuilder().setController(name).build())
+                .map(relay -> Map.of(RelayHeader.NAME, relay.toByteArray()))
+                .orElse(Map.of()),
+            new Callbacks(listener));
+    grpc.readNext();
   }
 
   /** Opens a stream to another controller, on this one's connection. */
   ControllerStream relayTo(String other, Listener listener) {
-    return new ControllerStream(channel, loop, Optional.of(other), carrier, listener);
+    return new ControllerStream(channel, Optional.of(other), carrier, listener);
   }
 
   /** The name of the one at the far end, once the stream is ready. */
@@ -117,7 +111,7 @@ final class ControllerStream {
   }
 
   private SSLSession session() {
-    return Objects.requireNonNull(grpc.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
+    return channel.session();
   }
 
   /** Completes when the stream is ready, or has ended. */
@@ -125,7 +119,7 @@ final class ControllerStream {
     return decided;
   }
 
-  ManagedChannel channel() {
+  GrpcConnection channel() {
     return channel;
   }
 
@@ -136,7 +130,7 @@ final class ControllerStream {
 
   private void readNext() {
     heardNanos = System.nanoTime();
-    grpc.request(1);
+    grpc.readNext();
   }
 
   /** Whether it is open, and has carried more than signs of life. */
@@ -151,11 +145,11 @@ final class ControllerStream {
     reported |= reports.getReportsCount() > 0;
     unreadBytes = grpc.isReady() ? 0 : unreadBytes + reports.getSerializedSize();
     if (unreadBytes > MAX_UNREAD_BYTES) {
-      grpc.cancel("the controller reads no answers", null);
+      cancel("the controller reads no answers");
       ended = true;
     } else {
       sentNanos = System.nanoTime();
-      grpc.sendMessage(reports);
+      grpc.send(reports);
     }
   }
 
@@ -184,13 +178,18 @@ final class ControllerStream {
   void hangUp() {
     ended = true;
     if (relayedTo.isPresent()) {
-      grpc.cancel("the agent has ended the stream", null);
+      cancel("the agent has ended the stream");
     } else {
-      channel.shutdownNow();
+      cancel("the agent has closed the connection");
+      channel.close();
     }
   }
 
-  private final class Callbacks extends ClientCall.Listener<Orders> {
+  private void cancel(String why) {
+    grpc.cancel(Status.CANCELLED.withDescription(why));
+  }
+
+  private final class Callbacks implements GrpcCall.Listener {
     private final Listener listener;
 
     Callbacks(Listener listener) {
@@ -225,7 +224,7 @@ final class ControllerStream {
         pieces.join(message).ifPresentOrElse(this::handOn, ControllerStream.this::readNext);
       } catch (InvalidProtocolBufferException senseless) {
         ended = true;
-        grpc.cancel(senseless.getMessage(), null);
+        cancel(String.valueOf(senseless.getMessage()));
       }
     }
 
@@ -240,7 +239,7 @@ final class ControllerStream {
     }
 
     @Override
-    public void onClose(Status status, Metadata trailers) {
+    public void onClose(Status status) {
       ended = true;
       decided.complete(null);
       listener.onEnded(ControllerStream.this, status);
