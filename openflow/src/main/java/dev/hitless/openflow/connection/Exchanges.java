@@ -54,6 +54,7 @@ final class Exchanges extends OpenFlowHandler {
   private final Endpoint peer;
   private final Map<Integer, Exchange<?>> open = new HashMap<>();
   private int lastXid;
+  private boolean willFlush;
   private @Nullable Throwable whyClosed;
 
   Exchanges(Endpoint peer) {
@@ -67,10 +68,22 @@ final class Exchanges extends OpenFlowHandler {
     }
     // Stays positive: openflowj takes an xid as unsigned, and 0 marks what nobody asked for.
     lastXid = lastXid == Integer.MAX_VALUE ? 1 : lastXid + 1;
-    open.put(lastXid, exchange);
     ByteBuf out = channel.alloc().ioBuffer();
     exchange.start(out, lastXid);
-    channel.writeAndFlush(out);
+    if (!exchange.result.isDone()) {
+      open.put(lastXid, exchange);
+    }
+    channel.write(out);
+    // The requests that one event has caused share a system call, and a wake-up of the switch.
+    if (!willFlush) {
+      willFlush = true;
+      channel.eventLoop().execute(() -> flush(channel));
+    }
+  }
+
+  private void flush(Channel channel) {
+    willFlush = false;
+    channel.flush();
   }
 
   @Override

@@ -159,12 +159,21 @@ public final class SwitchClient implements AutoCloseable {
     return confirm((out, xid) -> FlowModCodec.writeDelete(out, xid, flow));
   }
 
-  /** Sends each frame out of its port, past the tables. */
-  public CompletableFuture<Void> sendFrames(List<PortFrame> frames) {
-    return confirm(
-        (out, xid) ->
-            frames.forEach(
-                frame -> PacketCodec.writeOut(out, xid, List.of(frame.port()), frame.bytes())));
+  /** Sends each frame out of its port, past the tables. Nothing says whether that has worked. */
+  public void sendFrames(List<PortFrame> frames) {
+    start(
+        new Exchanges.Exchange<Void>() {
+          @Override
+          void start(ByteBuf out, int xid) {
+            for (PortFrame frame : frames) {
+              PacketCodec.writeOut(out, xid, List.of(frame.port()), frame.bytes());
+            }
+            result.complete(null);
+          }
+
+          @Override
+          void onReply(ByteBuf reply, ByteBuf out) {}
+        });
   }
 
   /** For each port, applies its action to an empty frame, as if that had come by the port. */

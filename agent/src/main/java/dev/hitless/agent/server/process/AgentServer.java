@@ -26,7 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 
 /** The agents of one process, each pinned to one of a few threads. Thread-safe. */
 final class AgentServer implements AutoCloseable {
@@ -36,46 +36,65 @@ final class AgentServer implements AutoCloseable {
    */
   static final Duration LINGER = Duration.ofSeconds(1);
 
-  private static final int AGENTS_PER_THREAD = 4;
-  private static final int MAX_THREADS = 6;
+  /**
+   * An agent keeps a thread busy for a few thousandths of the time, and most of that goes on waking
+   * it. So many share one, and their wake-ups. See journal/decisions/fewer-wake-ups.md.
+   */
+  private static final int AGENTS_PER_LOOP = 50;
+
+  /** A lane has one takeover under way, one handshake with each controller, and one worker. */
+  private static final int AGENTS_PER_LANE = 4;
+
+  private static final int MAX_LANES = 6;
 
   /** A new epoch reaches all agents at once, and a file system syncs many files in one go. */
   private static final int MAX_DISK_THREADS = 16;
 
-  private record Seat(AgentSettings assignment, TakeoverQueue takeoverQueue) {}
+  private record Lane(SharedResources facilities, TakeoverQueue takeoverQueue) {}
+
+  private record Seat(
+      AgentSettings assignment, SharedResources facilities, TakeoverQueue takeoverQueue) {}
 
   private final EventLoopGroup loops;
   private final ExecutorService workers;
   private final ExecutorService disk;
-  private final SharedResources facilities;
   private final Map<SwitchId, Seat> seats = new LinkedHashMap<>();
   private final Map<SwitchId, AgentLifecycle> stations = new ConcurrentHashMap<>();
   private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
 
   AgentServer(List<AgentSettings> assignments, WriteLog writeLog, Duration rereadPeriod) {
-    int threads = Math.min(MAX_THREADS, Math.ceilDiv(assignments.size(), AGENTS_PER_THREAD));
+    int mostLanes = Math.min(MAX_LANES, Math.ceilDiv(assignments.size(), AGENTS_PER_LANE));
+    int threads = Math.min(mostLanes, Math.ceilDiv(assignments.size(), AGENTS_PER_LOOP));
     loops = Endpoint.newLoops(threads, "agent");
-    workers = Executors.newFixedThreadPool(threads, new DefaultThreadFactory("worker", true));
+    workers = Executors.newFixedThreadPool(mostLanes, new DefaultThreadFactory("worker", true));
     disk =
         Executors.newFixedThreadPool(
             Math.min(MAX_DISK_THREADS, assignments.size()), new DefaultThreadFactory("disk", true));
     var reconnectPacer = new ReconnectPacer(loops, assignments.size());
-    var handshakes = new ConcurrentHashMap<EventLoop, HandshakeQueue>();
-    facilities =
-        new SharedResources(
-            disk,
-            workers,
-            reconnectPacer,
-            loop -> handshakes.computeIfAbsent(loop, HandshakeQueue::new),
-            new HostResolver(InetAddress::getAllByName),
-            new ConnectWait(),
-            writeLog,
-            rereadPeriod,
-            Suppliers.memoize(() -> CompletableFuture.runAsync(AgentWarmUp::run, disk)));
-    List<TakeoverQueue> turnstiles =
-        Stream.generate(() -> new TakeoverQueue(loops.next())).limit(threads).toList();
+    var hostResolver = new HostResolver(InetAddress::getAllByName);
+    var connectWait = new ConnectWait();
+    Supplier<CompletableFuture<?>> warmUp =
+        Suppliers.memoize(() -> CompletableFuture.runAsync(AgentWarmUp::run, disk));
+    var lanes = new ArrayList<Lane>();
+    // Every loop gets as many.
+    while (lanes.size() < mostLanes - mostLanes % threads) {
+      EventLoop loop = loops.next();
+      var facilities =
+          new SharedResources(
+              disk,
+              workers,
+              reconnectPacer,
+              new HandshakeQueue(loop),
+              hostResolver,
+              connectWait,
+              writeLog,
+              rereadPeriod,
+              warmUp);
+      lanes.add(new Lane(facilities, new TakeoverQueue(loop)));
+    }
     for (AgentSettings assignment : assignments) {
-      seats.put(assignment.id(), new Seat(assignment, turnstiles.get(seats.size() % threads)));
+      Lane lane = lanes.get(seats.size() % lanes.size());
+      seats.put(assignment.id(), new Seat(assignment, lane.facilities(), lane.takeoverQueue()));
     }
   }
 
@@ -112,7 +131,7 @@ final class AgentServer implements AutoCloseable {
       stop(id);
       var agentLifecycle =
           new AgentLifecycle(
-              seat.assignment(), facilities, seat.takeoverQueue(), this::checkFinished);
+              seat.assignment(), seat.facilities(), seat.takeoverQueue(), this::checkFinished);
       stations.put(id, agentLifecycle);
       seat.takeoverQueue().loop().execute(agentLifecycle::connect);
     }

@@ -37,7 +37,7 @@ record AgentSettings(
         trust,
         loop,
         facilities.reconnectPacer(),
-        facilities.handshakes().apply(loop),
+        facilities.handshakes(),
         facilities.hostResolver(),
         revoked,
         facilities.disk());

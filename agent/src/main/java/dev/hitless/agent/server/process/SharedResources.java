@@ -5,15 +5,13 @@ import dev.hitless.agent.server.stream.ConnectWait;
 import dev.hitless.agent.server.stream.HandshakeQueue;
 import dev.hitless.agent.server.stream.HostResolver;
 import dev.hitless.agent.server.stream.ReconnectPacer;
-import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * What the agents of one process share.
+ * What the agents of one process share. Only those of one lane share the handshakes.
  *
  * @param disk runs the calls that wait for the disk. Each agent has one under way at most for its
  *     fence, and one for revocations
@@ -25,7 +23,7 @@ record SharedResources(
     Executor disk,
     Executor workers,
     ReconnectPacer reconnectPacer,
-    Function<EventLoop, HandshakeQueue> handshakes,
+    HandshakeQueue handshakes,
     HostResolver hostResolver,
     ConnectWait connectWait,
     WriteLog writeLog,

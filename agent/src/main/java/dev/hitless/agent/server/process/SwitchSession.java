@@ -13,6 +13,7 @@ import dev.hitless.agent.server.disk.HandoverSocket;
 import dev.hitless.agent.server.metrics.Sample;
 import dev.hitless.agent.server.metrics.SessionMeters;
 import dev.hitless.agent.server.stream.ControllerStreams;
+import dev.hitless.agent.server.stream.SharedTimer;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.Role;
@@ -75,7 +76,7 @@ final class SwitchSession {
   private final Device device;
   private final ControllerStreams controllerStreams;
   private final ScheduledFuture<?> rereads;
-  private final ScheduledFuture<?> checks;
+  private final SharedTimer checks;
   private final RepairLog repairs;
   private final HandoverSocket handover;
   private final SessionMeters meters = new SessionMeters();
@@ -127,12 +128,7 @@ final class SwitchSession {
     rereads =
         loop.scheduleAtFixedRate(
             () -> handle(new Event.RereadDue()), phase, step, TimeUnit.NANOSECONDS);
-    checks =
-        loop.scheduleWithFixedDelay(
-            this::check,
-            ThreadLocalRandom.current().nextLong(Event.Checked.PERIOD_MS),
-            Event.Checked.PERIOD_MS,
-            TimeUnit.MILLISECONDS);
+    checks = new SharedTimer(loop, Event.Checked.PERIOD_MS, this::check);
     handover = new HandoverSocket(assignment.fence().handoverSocket(), loop);
     repairs = new RepairLog(assignment.id(), loop);
     device.demoted().thenRunAsync(() -> handle(new Event.Demoted()), loop);
@@ -440,7 +436,7 @@ final class SwitchSession {
   private void close(Duration linger) {
     closed = true;
     rereads.cancel(false);
-    checks.cancel(false);
+    checks.cancel();
     answeringSuccessors.forEach(Thread::interrupt);
     if (linger.isZero()) {
       controllerStreams.close();

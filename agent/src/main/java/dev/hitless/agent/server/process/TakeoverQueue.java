@@ -9,7 +9,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * Lets the agents of one loop take their switches over one at a time. All at once, each switch
+ * Lets some agents of one loop take their switches over one at a time. All at once, each switch
  * would be without an agent for as long as all of them take. Confined to the loop.
  */
 final class TakeoverQueue {

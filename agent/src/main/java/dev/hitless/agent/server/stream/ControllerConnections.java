@@ -20,8 +20,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ScheduledFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -70,7 +68,7 @@ public final class ControllerConnections implements ControllerStreams {
 
   private final List<RelayedConnection> relays = new ArrayList<>();
   private final RelayChoice relayChoice = new RelayChoice(nowMs());
-  private final ScheduledFuture<?> beat;
+  private final SharedTimer beat;
   private final LongSupplier coreProgress;
   private final StallDetector coreStall = new StallDetector();
   private final EndorsementPolicy endorsementPolicy;
@@ -91,8 +89,7 @@ public final class ControllerConnections implements ControllerStreams {
     this.controllers = controllers.andThoseIn(dialer.revoked().controllers());
     this.core = core;
     endorsementPolicy = new EndorsementPolicy(dialer, controllers, this::clearances);
-    long phase = ThreadLocalRandom.current().nextLong(BEAT_MS);
-    beat = dialer.loop().scheduleWithFixedDelay(this::beat, phase, BEAT_MS, TimeUnit.MILLISECONDS);
+    beat = new SharedTimer(dialer.loop(), BEAT_MS, this::beat);
     dialer.loop().execute(this::dialMissing);
   }
 
@@ -137,17 +134,24 @@ public final class ControllerConnections implements ControllerStreams {
 
   /** What one controller has said may vouch for another. */
   void obeyWhatWaits() {
-    if (links.values().stream().anyMatch(ControllerConnection::hasWaiting)) {
-      List.copyOf(links.values()).forEach(ControllerConnection::obeyWhatWaits);
+    for (ControllerConnection link : links.values()) {
+      if (link.hasWaiting()) {
+        List.copyOf(links.values()).forEach(ControllerConnection::obeyWhatWaits);
+        return;
+      }
     }
   }
 
   private List<ControllerStream> calls() {
     var calls = new ArrayList<ControllerStream>();
-    links
-        .values()
-        .forEach(controllerConnection -> controllerConnection.inUse().ifPresent(calls::add));
-    relays.forEach(relay -> relay.inUse().ifPresent(calls::add));
+    for (ControllerConnection link : links.values()) {
+      if (link.inUse().orElse(null) instanceof ControllerStream call) {
+        calls.add(call);
+      }
+    }
+    for (RelayedConnection relay : relays) {
+      relay.inUse().ifPresent(calls::add);
+    }
     return calls;
   }
 
@@ -187,9 +191,10 @@ public final class ControllerConnections implements ControllerStreams {
   }
 
   private void noteWhoIsHeard() {
-    calls()
-        .forEach(
-            call -> relayChoice.onHeard(call.controller(), nowMs() - call.silence().toMillis()));
+    long nowMs = nowMs();
+    for (ControllerStream call : calls()) {
+      relayChoice.onHeard(call.controller(), nowMs - call.silence().toMillis());
+    }
   }
 
   private static long nowMs() {
@@ -463,7 +468,7 @@ public final class ControllerConnections implements ControllerStreams {
 
   @Override
   public void close() {
-    beat.cancel(false);
+    beat.cancel();
     dialer
         .loop()
         .execute(

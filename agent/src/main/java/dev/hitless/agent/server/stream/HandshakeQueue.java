@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * Lets the agents of one thread shake hands with a controller one at a time. Side by side on a
+ * Lets some agents of one thread shake hands with a controller one at a time. Side by side on a
  * starved thread, all would outlast TLS's time-out and begin again, and the open streams would fall
  * silent behind them. Confined to that thread.
  */

@@ -94,7 +94,7 @@ final class Site implements AutoCloseable {
             own(Executors.newCachedThreadPool()),
             linkLoops,
             new ReconnectPacer(linkLoops, 1),
-            HandshakeQueue::new,
+            new HandshakeQueue(takeoverQueue.loop()),
             new HostResolver(InetAddress::getAllByName),
             new ConnectWait(),
             writeLog,

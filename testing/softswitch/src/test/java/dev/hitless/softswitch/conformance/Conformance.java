@@ -98,7 +98,8 @@ abstract class Conformance {
     byte[] frame = new byte[1_000];
     Headers.write(frame, Headers.TYPE_AT, 2, 0x88b6);
 
-    client.sendFrames(List.of(new PortFrame(3, frame))).join();
+    client.sendFrames(List.of(new PortFrame(3, frame)));
+    client.barrier().join();
 
     assertThat(specimen.send(1, frame)).containsExactly(new Specimen.Seen(3, frame));
     PortFrame arrived = handed.take();
