@@ -19,3 +19,15 @@ Those that free an attachment, or much of a table's remaining room, go at once, 
 Old rules can stay a second longer, so versions that fall due together are now gathered for 1.6 s, and not 2.
 
 A planted bug that took away the timer of the wait was not caught by 100 seeds. `WaitingWritesTest` has that case. The one that is kept sends a waiting write after its shard has moved.
+
+## Longer, sooner, and out of a backlog's way
+
+In a full-size `cloud` of 0.10.0, only 149 of 6,200 writes in a second left with another. An owner there sends about as many rounds as the threshold of 150, and a stream gets its next write within 500 ms only one time in five.
+
+| change | why | cost |
+|---|---|---|
+| An owner counts as busy from 30 rounds a second | Sharing pays long before a deciding thread is full | |
+| A write waits for up to 2 s | By a model with 0.4 urgent and 0.36 waiting writes a second on a stream, 30% of those that wait then need a message of their own, and not 70% | Old rules stay up to 4 s longer, where it was 1 s |
+| Four times a second, the waiting writes of a switch are released if its free room is under four times what they free | The room was judged only when the wait began, and for each tenant by itself | |
+| In the first 4 s of a queue of commits, waiting writes leave with no other, and may wait another 2 s | Even a write that shares a bundle costs its agent about a fifth of a millisecond | Under a longer queue they share messages as usual |
+| Meanwhile a tenant that has given up an attachment is drained 2 s later, unless a commit asks for it | Those drains were 7 messages for each commit, beside 27 writes | Such a commit waits for the drain |

@@ -18,6 +18,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.wire.peer.Stage;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** One owner, which commits on another switch keep busy while an old version is collected. */
@@ -27,7 +28,7 @@ class WaitingWritesTest {
 
   private final Bench bench =
       new Bench(
-          new Fabric.Builder().add(LEAF, 100, false).add(BUSY, 10_000, false).build(),
+          new Fabric.Builder().add(LEAF, 100, false).add(BUSY, 20_000, false).build(),
           CoreSettings.DEFAULT,
           0);
   private int requests;
@@ -46,10 +47,12 @@ class WaitingWritesTest {
   }
 
   @Test
-  void itLeavesAloneAfterHalfASecond() {
+  void itLeavesAloneAfterTwoSeconds() {
     replaceAndCollect(rule(1), Stage.IN_FORCE);
 
-    runBusily(520);
+    runBusily(1_900);
+    assertThat(holdsOldVersion()).isTrue();
+    runBusily(120);
 
     assertThat(holdsOldVersion()).isFalse();
   }
@@ -72,6 +75,66 @@ class WaitingWritesTest {
     assertThat(holdsOldVersion()).isFalse();
   }
 
+  @Test
+  void itLeavesOnceOthersHaveTakenMostOfTheRoom() {
+    replaceAndCollect(rule(1), Stage.IN_FORCE);
+    var most = new Change.Builder();
+    IntStream.rangeClosed(1, 97).forEach(priority -> most.put(LEAF, rule(priority)));
+
+    bench.slowDownWrites(BUSY, 20);
+    runInBacklog(50);
+    bench.call(
+        bench.controllers.firstKey(),
+        Bench.commitOf(new TenantId("large"), "large", most.build(true), Stage.IN_FORCE));
+    runBusilyUntil(() -> bench.ledger().freeEntries(LEAF) < 4);
+    runInBacklog(300);
+
+    assertThat(holdsOldVersion()).isFalse();
+  }
+
+  @Test
+  void inABacklogItLetsTheCommitsGoAlone() {
+    replaceAndCollect(rule(1), Stage.IN_FORCE);
+    bench.slowDownWrites(BUSY, 20);
+    runInBacklog(50);
+
+    CallId other = commit(new TenantId("other"), LEAF, rule(1), Stage.IN_FORCE);
+    while (!bench.isAnswered(other)) {
+      runInBacklog(10);
+    }
+
+    assertThat(holdsOldVersion()).isTrue();
+    bench.run(4_000);
+    assertThat(holdsOldVersion()).isFalse();
+  }
+
+  @Test
+  void inABacklogNoAttachmentIsFreedUnaskedForTwoSeconds() {
+    var attachment = new Attachment(1, 10, Attachment.NO_MAC);
+    bench.await(commit(TENANT, LEAF, attachment, Stage.IN_FORCE));
+    bench.slowDownWrites(BUSY, 20);
+    runInBacklog(50);
+
+    CallId removal = commit(TENANT, LEAF, rule(2), Stage.IN_FORCE);
+    while (!bench.isAnswered(removal)) {
+      runInBacklog(10);
+    }
+    bench.run(1_500);
+    assertThat(tenant().live()).hasSize(2);
+
+    bench.run(1_000);
+    assertThat(tenant().live()).hasSize(1);
+  }
+
+  /** Commits come in clumps, each of which overfills the window. */
+  private void runInBacklog(long forMs) {
+    for (long untilMs = bench.nowMs() + forMs; bench.nowMs() < untilMs; bench.run(50)) {
+      for (int sent = 0; sent < 300; sent++) {
+        commit(new TenantId("t" + requests), BUSY, rule(1), Stage.IN_FORCE);
+      }
+    }
+  }
+
   private void replaceAndCollect(Entry old, Stage wait) {
     bench.await(commit(TENANT, LEAF, old, Stage.IN_FORCE));
     commit(TENANT, LEAF, rule(2), wait);
@@ -86,7 +149,7 @@ class WaitingWritesTest {
 
   private void runBusilyUntil(BooleanSupplier done) {
     while (!done.getAsBoolean()) {
-      assertThat(requests).isLessThan(9_000);
+      assertThat(requests).isLessThan(15_000);
       commit(new TenantId("t" + requests), BUSY, rule(1), Stage.IN_FORCE);
       bench.run(2);
     }

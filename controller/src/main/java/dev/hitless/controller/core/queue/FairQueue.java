@@ -206,4 +206,9 @@ public final class FairQueue {
     }
     return Optional.empty();
   }
+
+  /** Whether any tenant waits for its turn, other than with a wide commit. */
+  public boolean hasNarrowWaiting() {
+    return !narrow.isEmpty();
+  }
 }

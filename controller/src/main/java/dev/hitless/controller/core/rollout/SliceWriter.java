@@ -165,7 +165,9 @@ final class SliceWriter {
     for (SliceProgress sliceProgress : targets.values()) {
       if (isDue(sliceProgress)) {
         if (!isAwaited(sliceProgress) && delay.delay(sliceProgress, tenant)) {
-          sessions.waitingWrites().add(sliceProgress.id, onOtherWrite);
+          sessions
+              .waitingWrites()
+              .add(sliceProgress.id, onOtherWrite, sliceProgress.freedEntries());
         } else {
           due.add(sliceProgress);
         }

@@ -71,6 +71,11 @@ final class VersionCollector {
   private Version wantedBefore = Version.NONE;
 
   private long wantedMs;
+
+  /** Those before this one have attachments that another tenant may come to want. */
+  private Version freeingBefore = Version.NONE;
+
+  private long freeingMs;
   private long collectedMs = Long.MIN_VALUE / 2;
   private long unstampedMs;
 
@@ -114,10 +119,17 @@ final class VersionCollector {
     findUnstamped(tenant);
     boolean grew = gracePeriods.size() > before;
     unstampedMs = grew ? out.nowMs() : unstampedMs;
-    if (grew
-        && (tenant.untidy().stream().anyMatch(replica.ledger()::isShortOfRoom)
-            || isWorthFreeingAttachments(tenant))) {
+    if (grew && tenant.untidy().stream().anyMatch(replica.ledger()::isShortOfRoom)) {
       hasten(tenant.version());
+    } else if (grew && isWorthFreeingAttachments(tenant)) {
+      if (!wantedBefore.isBefore(freeingBefore)) {
+        boolean yields = sessions.waitingWrites().isBacklogged();
+        freeingMs = out.nowMs() + (yields ? WriteDelay.MAX_MS : 0);
+      }
+      freeingBefore = tenant.version();
+    }
+    if (wantedBefore.isBefore(freeingBefore) && timer.reached(freeingMs)) {
+      hasten(freeingBefore);
     }
     if (isWanted()
         || gracePeriods.unservedCount() >= MAX_UNDRAINED

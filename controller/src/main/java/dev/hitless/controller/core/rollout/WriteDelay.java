@@ -10,13 +10,11 @@ import java.util.List;
 
 /** Decides which of a tenant's writes join the {@link WaitingWrites}, and until when. */
 final class WriteDelay {
-  /** A version's last flip may wait this long, and then its collection. */
-  private static final long MAX_MS = 500;
+  /** A version's last flip may wait this long, and then its collection. A backlog doubles it. */
+  static final long MAX_MS = 2_000;
 
   /** An owner is busy from one round of writes a second for so much of its window. */
-  private static final int WINDOW_PER_ROUND = 4;
-
-  private static final int ROOM_PER_FREED_ENTRY = 2;
+  private static final int WINDOW_PER_ROUND = 20;
 
   private final LedgerReplica replica;
   private final WaitingWrites waiting;
@@ -25,6 +23,7 @@ final class WriteDelay {
   private final int busyRounds;
   private boolean allowed;
   private long untilMs;
+  private boolean isProlonged;
 
   WriteDelay(
       LedgerReplica replica,
@@ -41,8 +40,13 @@ final class WriteDelay {
 
   /** Before each look at the tenant's switches. */
   void begin(boolean hurried) {
+    if (untilMs != 0 && out.nowMs() >= untilMs && !isProlonged && waiting.isBacklogged()) {
+      isProlonged = true;
+      untilMs += MAX_MS;
+    }
     boolean ending = hurried || (untilMs != 0 && !isUnderWay());
     untilMs = ending ? 0 : untilMs;
+    isProlonged &= !ending;
     allowed = !ending && waiting.roundsPerSecond(out.nowMs()) >= busyRounds;
   }
 
@@ -52,7 +56,8 @@ final class WriteDelay {
         || !sliceProgress.isRoutine()
         || tenant.leftovers().contains(sliceProgress.id)
         || (sliceProgress.isEdge() && isFarBehind(sliceProgress, tenant))
-        || isNearlyFull(sliceProgress)) {
+        || WaitingWrites.isNearlyFull(
+            replica.ledger(), sliceProgress.id, sliceProgress.freedEntries())) {
       return false;
     }
     untilMs = untilMs == 0 ? out.nowMs() + MAX_MS : untilMs;
@@ -72,12 +77,5 @@ final class WriteDelay {
             .stamp()
             .max(tenant.inForce())
             .isBefore(live.get(live.size() - 2).version());
-  }
-
-  /** The ledger gives others the room of a collected version at once. */
-  private boolean isNearlyFull(SliceProgress sliceProgress) {
-    return sliceProgress.freedEntries() > 0
-        && replica.ledger().freeEntries(sliceProgress.id)
-            < ROOM_PER_FREED_ENTRY * sliceProgress.freedEntries();
   }
 }

@@ -704,7 +704,7 @@ public final class AgentSessions {
   }
 
   public void flush() {
-    waitingWrites.flush();
+    waitingWrites.flush(replica.ledger(), out.nowMs());
     linkStates.flush();
     switchDowntimes.advance(
         out.nowMs(), replica.isInTouch() && !doubtsLedger() && !quarantines.isHeld());
