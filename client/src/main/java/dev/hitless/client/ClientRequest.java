@@ -139,7 +139,7 @@ final class ClientRequest<R> {
       return Optional.empty();
     } else if (healthier) {
       return Optional.of(
-          mayMoveTo(offered) && holdsForAll(ControllerHealth::isDown)
+          (mayMoveTo(offered) || (!moved && isOwner(next))) && holdsForAll(ControllerHealth::isDown)
               ? Grounds.CONFIRMED
               : Grounds.SUSPECTED);
     } else if (offered.state() != State.READY || toldToWait) {
@@ -152,11 +152,22 @@ final class ClientRequest<R> {
         return Optional.of(Grounds.CONFIRMED);
       }
       boolean spaced = attempts.count() == 1 || waitedNanos >= lateNanos * HEDGE_SPACING;
-      boolean onlyBusy = holdsForAll(health -> health.isOnlyBusy(waitedNanos / 1_000_000));
+      boolean onlyBusy =
+          holdsForAll(health -> health.isOnlyBusy(waitedNanos / 1_000_000))
+              || (!isOwner(next) && isAtWorkingOwner());
       return Optional.of(Grounds.LATE)
           .filter(_ -> (spaced && !onlyBusy) || isChangeWanted(nowNanos));
     }
     return Optional.empty();
+  }
+
+  private boolean isOwner(ControllerChannel controllerChannel) {
+    return payload.whole().tenant().filter(controllerChannel::owns).isPresent();
+  }
+
+  /** Then any other controller would only pass a hedge on to where the call is already. */
+  private boolean isAtWorkingOwner() {
+    return waitingOn.stream().anyMatch(each -> isOwner(each) && !each.health().isStalled());
   }
 
   /** A call moves outside the budget only once. */

@@ -465,6 +465,11 @@ public final class Controller {
     return agentSessions.linkStates();
   }
 
+  /** About how many more small commits it would begin at once, as of the last flush. */
+  public int roomForCommits() {
+    return rollouts.roomForCommits();
+  }
+
   /** The tenants that it owns and that have something under way. */
   public List<TenantId> activeTenants() {
     return rollouts.tenants();

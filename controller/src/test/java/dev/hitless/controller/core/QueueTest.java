@@ -3,6 +3,7 @@ package dev.hitless.controller.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
+import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.Event;
 import dev.hitless.ledger.state.Ownership;
 import dev.hitless.policy.Change;
@@ -100,6 +101,25 @@ class QueueTest extends ThreeSwitches {
 
     assertThat(bench.await(submit(empty(ACME, "shared"))).hasCommitted()).isTrue();
     assertThat(wavesBegun() - begunBefore).isLessThan(flooding.size() / 2);
+  }
+
+  @Test
+  void recordsThatAnElectionHoldsUpAreNotAllProposedAgain() {
+    bench.recordsHeldUntilMs = bench.nowMs() + 900;
+
+    assertThat(neighbours(140).stream().map(id -> submit(empty(id, "shared"))).toList())
+        .allMatch(id -> bench.await(id).hasCommitted());
+    assertThat(bench.total(CoreCounters.Name.RECORDS_PROPOSED_AGAIN)).isLessThan(50);
+  }
+
+  @Test
+  void recordsThatAreLostAreAllProposedAgainOnceOneHasPassedThem() {
+    bench.recordsLostUntilMs = bench.nowMs() + 100;
+    List<CallId> lost = neighbours(140).stream().map(id -> submit(empty(id, "shared"))).toList();
+
+    bench.run(700);
+
+    assertThat(lost).allMatch(bench::isAnswered);
   }
 
   @Test

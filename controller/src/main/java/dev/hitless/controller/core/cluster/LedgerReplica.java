@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** This controller's view of the ledger: what it has applied, and what it has asked of the log. */
 public final class LedgerReplica {
   private static final long SCAN_EVERY_MS = 50;
+  private static final int MAX_RESENT_IN_DOUBT = 4;
   private static final long READ_AGAIN_MS = 1_000;
   private static final long PROBE_EVERY_MS = 500;
   private static final long OUT_OF_TOUCH_MS = 2_500;
@@ -82,8 +83,12 @@ public final class LedgerReplica {
     /** While earlier records are still landing the log is only busy, and a copy would add to it. */
     private boolean isOverdue() {
       long waitMs = ResendDelay.waitMs(attempts, record.getSerializedSize());
-      boolean passed = lastLanded > record.getSequence();
-      return out.nowMs() - (passed ? sentMs : Math.max(sentMs, lastLandedMs)) > waitMs + lagMs();
+      long sinceMs = wasPassed() ? sentMs : Math.max(sentMs, lastLandedMs);
+      return out.nowMs() - sinceMs > waitMs + lagMs();
+    }
+
+    private boolean wasPassed() {
+      return lastLanded > record.getSequence();
     }
   }
 
@@ -324,11 +329,20 @@ public final class LedgerReplica {
     }
     if (nowMs >= nextRetryScanMs) {
       nextRetryScanMs = nowMs + SCAN_EVERY_MS;
-      for (Proposal proposal : proposals.values()) {
-        if (proposal.isOverdue()) {
-          out.count(CoreCounters.Name.RECORDS_PROPOSED_AGAIN);
-          proposal.send();
-        }
+      proposeAgain();
+    }
+  }
+
+  /**
+   * While no record lands, as during an election, the log most likely still has them all. So only
+   * the newest are sent again. If those then land first, the others are lost, and follow at once.
+   */
+  private void proposeAgain() {
+    List<Proposal> overdue = proposals.values().stream().filter(Proposal::isOverdue).toList();
+    for (int index = 0; index < overdue.size(); index++) {
+      if (overdue.get(index).wasPassed() || index >= overdue.size() - MAX_RESENT_IN_DOUBT) {
+        out.count(CoreCounters.Name.RECORDS_PROPOSED_AGAIN);
+        overdue.get(index).send();
       }
     }
   }

@@ -151,7 +151,7 @@ public final class FairQueue {
           !isBehind.getAsBoolean()
               || (tenantQueue == wide
                   && tenantQueue.inFlightLimit.size() < (long) WIDE_WINDOWS * window);
-      tenantQueue.inFlightLimit.onWaveEnded(this, out.nowMs(), isCrowded() && mayWiden);
+      tenantQueue.inFlightLimit.onWaveEnded(this, out.nowMs(), isCrowded(), mayWiden);
       stopWaiting();
       state = State.IDLE;
       hold(0);
@@ -180,12 +180,19 @@ public final class FairQueue {
     this.isBehind = isBehind;
     this.out = out;
     this.window = window;
-    narrow = new TenantQueue(window);
-    wide = new TenantQueue(window);
+    narrow = new TenantQueue(InFlightLimit.Kind.NARROW, window);
+    wide = new TenantQueue(InFlightLimit.Kind.WIDE, window);
   }
 
   public Place newPlace(TenantId tenant) {
     return new Place(tenant);
+  }
+
+  /** About how many more small commits would begin at once. */
+  public int roomForCommits() {
+    return narrow.isEmpty()
+        ? (int) Math.ceilDiv(narrow.inFlightLimit.room(out.nowMs()), DeficitRoundRobin.QUANTUM)
+        : 0;
   }
 
   public boolean isUnused() {

@@ -7,7 +7,8 @@ import java.util.SequencedMap;
 /**
  * How much work may be under way at once, and so how long the work that waits will take. At most
  * one window is done in the time of a wave. So it widens while waves are slow for another reason
- * than this owner's work, such as a long round trip.
+ * than the window itself, such as a long round trip or busy machines. See
+ * journal/decisions/letting-a-backlog-out.md.
  */
 final class InFlightLimit {
   /** Several windows of small waves, so that those which one pause has delayed are a minority. */
@@ -26,9 +27,45 @@ final class InFlightLimit {
   /** A wave that takes longer has probably waited behind others, at the ledger or at a switch. */
   private static final long MAX_WIDENING_WAVE_MS = 500;
 
-  private static final int MAX_WIDENING = 8;
+  /** A wave that takes this many times the usual has been slowed by the others in its window. */
+  private static final int SLOWED_FACTOR = 2;
 
-  private final SequencedMap<FairQueue.Place, Long> begunMs = new LinkedHashMap<>();
+  /** The usual time of a wave follows about so many of the latest. */
+  private static final int USUAL_WAVES = 32;
+
+  /**
+   * A backlog finds one narrowest window for each so much of a wave's usual time. That is more than
+   * keeps the owner at work, since waves that go together share log entries and messages.
+   */
+  private static final long USUAL_MS_PER_WINDOW = 5;
+
+  /** But no more than would take this long one after the other, in case they share nothing. */
+  private static final long MAX_WINDOWS_MS = 4_000;
+
+  /** A queue that lasts longer is no backlog but overload, and the window narrows for newcomers. */
+  private static final long BACKLOG_MS = 3_000;
+
+  /** Once nobody has waited for this long, the next to wait are a new backlog. */
+  private static final long CALM_MS = 1_000;
+
+  /** Which waves a window is for. */
+  enum Kind {
+    NARROW(16),
+    /** A few of them fill every machine, so their window starts narrow whatever they take. */
+    WIDE(8);
+
+    private final int maxWidening;
+
+    Kind(int maxWidening) {
+      this.maxWidening = maxWidening;
+    }
+  }
+
+  /** {@code isAmongFew} if it would have begun in the narrowest window too. */
+  private record Begun(long ms, boolean isAmongFew) {}
+
+  private final SequencedMap<FairQueue.Place, Begun> begun = new LinkedHashMap<>();
+  private final Kind kind;
   private final int minSize;
   private final long[] latestMs = new long[SAMPLES];
   private long size;
@@ -37,15 +74,36 @@ final class InFlightLimit {
   private long lastWaveMs;
   private long used;
 
-  InFlightLimit(int minSize) {
+  /** Of the waves that few others went beside. */
+  private double usualMs;
+
+  private long calmAtMs;
+  private long crowdedUntilMs;
+
+  InFlightLimit(Kind kind, int minSize) {
+    this.kind = kind;
     this.minSize = minSize;
     size = minSize;
   }
 
   boolean hasRoom(long nowMs) {
-    return used < size
-        && (begunMs.size() < MIN_WAVES
-            || nowMs - begunMs.firstEntry().getValue() < MAX_WAVE_AGE_MS);
+    return room(nowMs) > 0;
+  }
+
+  /** The cost that may still be let out. */
+  long room(long nowMs) {
+    return begun.size() < MIN_WAVES || oldestMs(nowMs) < MAX_WAVE_AGE_MS
+        ? Math.max(0, size - used)
+        : 0;
+  }
+
+  /** Whether more is under way than the narrowest window holds. */
+  boolean isStretched() {
+    return used > minSize;
+  }
+
+  private long oldestMs(long nowMs) {
+    return begun.isEmpty() ? 0 : nowMs - begun.firstEntry().getValue().ms();
   }
 
   long size() {
@@ -62,7 +120,7 @@ final class InFlightLimit {
 
   /** A wave that has been under way for seconds counts before it has ended. */
   long lastWaveMs(long nowMs) {
-    long oldestMs = begunMs.isEmpty() ? 0 : nowMs - begunMs.firstEntry().getValue();
+    long oldestMs = oldestMs(nowMs);
     return oldestMs < MAX_WAVE_AGE_MS ? lastWaveMs : Math.max(lastWaveMs, oldestMs);
   }
 
@@ -71,25 +129,57 @@ final class InFlightLimit {
   }
 
   void onWaveBegun(FairQueue.Place place, long nowMs) {
-    begunMs.put(place, nowMs);
+    begun.put(place, new Begun(nowMs, isAmongFew(place)));
   }
 
   /** How long it takes says nothing of the other waves. */
   void onWaveStuck(FairQueue.Place place) {
-    begunMs.remove(place);
+    begun.remove(place);
   }
 
-  /** {@code couldDoMore} if others wait for room, and the deciding thread keeps up. */
-  void onWaveEnded(FairQueue.Place place, long nowMs, boolean couldDoMore) {
-    Long sinceMs = begunMs.remove(place);
-    if (sinceMs != null) {
-      long tookMs = nowMs - sinceMs;
-      sample(tookMs);
-      boolean widens =
-          couldDoMore && tookMs < MAX_WIDENING_WAVE_MS && size * QUICK_WAVE_MS < minSize * tookMs;
-      long step = Math.min(place.cost, size) / 2;
-      size = Math.clamp(size + (widens ? step : -step), minSize, (long) MAX_WIDENING * minSize);
+  /**
+   * @param isCrowded whether others wait for room
+   * @param keepsUp whether the deciding thread does
+   */
+  void onWaveEnded(FairQueue.Place place, long nowMs, boolean isCrowded, boolean keepsUp) {
+    Begun wave = begun.remove(place);
+    if (wave == null) {
+      return;
     }
+    long tookMs = nowMs - wave.ms();
+    sample(tookMs);
+    if (wave.isAmongFew() && isAmongFew(place)) {
+      usualMs += (Math.min(tookMs, MAX_WAVE_AGE_MS) - usualMs) / USUAL_WAVES;
+    }
+    calmAtMs = nowMs >= crowdedUntilMs ? nowMs : calmAtMs;
+    crowdedUntilMs = isCrowded ? Long.MAX_VALUE : Math.min(crowdedUntilMs, nowMs + CALM_MS);
+    long step = Math.min(place.cost, size) / 2;
+    if (isCrowded && isWorthWidening(tookMs, keepsUp)) {
+      resize(size + step);
+    } else if (kind == Kind.NARROW && nowMs >= crowdedUntilMs) {
+      resize(minSize * (long) Math.min(usualMs / USUAL_MS_PER_WINDOW, MAX_WINDOWS_MS / usualMs));
+    } else if (kind == Kind.WIDE || nowMs - calmAtMs >= BACKLOG_MS) {
+      resize(size - step);
+    }
+  }
+
+  private void resize(long wanted) {
+    size = Math.clamp(wanted, minSize, (long) kind.maxWidening * minSize);
+  }
+
+  private boolean isAmongFew(FairQueue.Place place) {
+    return used - place.cost < minSize;
+  }
+
+  /**
+   * On busy machines the deciding thread is nearly always behind, and every wave is slow. Only a
+   * comparison with the usual wave then shows whether the window is the cause.
+   */
+  private boolean isWorthWidening(long tookMs, boolean keepsUp) {
+    boolean isAsUsual =
+        kind == Kind.NARROW && tookMs < Math.min(SLOWED_FACTOR * usualMs, MAX_WAVE_AGE_MS);
+    return size * QUICK_WAVE_MS < minSize * tookMs
+        && (isAsUsual || (keepsUp && tookMs < MAX_WIDENING_WAVE_MS));
   }
 
   private void sample(long tookMs) {

@@ -21,8 +21,8 @@ final class TenantQueue {
   private DeficitRoundRobin<String> tokens = new DeficitRoundRobin<>();
   private long cost;
 
-  TenantQueue(int window) {
-    this.inFlightLimit = new InFlightLimit(window);
+  TenantQueue(InFlightLimit.Kind kind, int window) {
+    this.inFlightLimit = new InFlightLimit(kind, window);
   }
 
   boolean isEmpty() {

@@ -381,6 +381,10 @@ public final class Rollouts {
         dueMs -> wakeUps.add(id, dueMs));
   }
 
+  public int roomForCommits() {
+    return queue.roomForCommits();
+  }
+
   public List<TenantId> tenants() {
     return List.copyOf(active.keySet());
   }

@@ -98,11 +98,21 @@ final class CallLines {
 
   /** The calls of the tenant whose turn it is, in their order; none if no call waits. */
   synchronized List<Runnable> takeTurn() {
-    Map.Entry<Name, Line> first = lines.pollFirstEntry();
-    if (first == null) {
-      return List.of();
+    return lines.isEmpty() ? List.of() : takeTurnOf(lines.firstEntry().getKey());
+  }
+
+  /** The same, but the lines of lookups are passed over, and keep their places. */
+  synchronized List<Runnable> takeTurnOfCommits() {
+    for (Name name : lines.keySet()) {
+      if (!name.ofLookups()) {
+        return takeTurnOf(name);
+      }
     }
-    Line line = first.getValue();
+    return List.of();
+  }
+
+  private List<Runnable> takeTurnOf(Name name) {
+    Line line = Objects.requireNonNull(lines.remove(name));
     Map.Entry<String, TenantLine> served = Objects.requireNonNull(line.tenants.pollFirstEntry());
     SequencedMap<Object, Waiting> calls = served.getValue().calls;
     List<Runnable> taken =
@@ -117,7 +127,7 @@ final class CallLines {
       line.tenants.putLast(served.getKey(), served.getValue());
     }
     if (line.size > 0) {
-      lines.putLast(first.getKey(), line);
+      lines.putLast(name, line);
     }
     return taken;
   }

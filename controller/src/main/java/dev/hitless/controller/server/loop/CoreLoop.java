@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The inbox never refuses, because the log's records can't be dropped. It is bounded at each
  * source instead: streams by their windows, and records by the log. New calls wait apart from it,
- * in {@link CallLines}, and a few are taken after each batch.
+ * in {@link CallLines}. After each batch the core gets the commits that it can begin at once, and a
+ * few more calls of any kind.
  */
 public final class CoreLoop implements Executor, AutoCloseable {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -44,6 +45,15 @@ public final class CoreLoop implements Executor, AutoCloseable {
 
   /** A commit makes some two dozen tasks, so this still lets in more than can be carried out. */
   private static final int TASKS_PER_TURN = 8;
+
+  /** On busy machines batches are long and few, and still the calls must get in. */
+  private static final long NANOS_PER_TURN = TimeUnit.MILLISECONDS.toNanos(4);
+
+  /** Beside those turns. Planning so many takes about as long as the longest batch. */
+  private static final int MAX_COMMITS_TO_BEGIN = 256;
+
+  /** One log entry may hold a whole backlog, whose first writes shouldn't wait for all of it. */
+  private static final long MAX_UNFLUSHED_NANOS = 4 * MAX_BATCH_NANOS;
 
   private static final long LONG_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -217,8 +227,22 @@ public final class CoreLoop implements Executor, AutoCloseable {
       long spentNanos = System.nanoTime() - began;
       task = spentNanos < longest ? inbox.poll(spentNanos < longest / 2) : null;
     }
-    takeNewCalls(behind ? Math.min(MIN_TURNS + tasks / TASKS_PER_TURN, MAX_TURNS) : MAX_TURNS);
+    takeCommits(Math.min(core.roomForCommits(), MAX_COMMITS_TO_BEGIN));
+    long sinceTurnsNanos = System.nanoTime() - began + lastFlushNanos;
+    long earned = MIN_TURNS + tasks / TASKS_PER_TURN + sinceTurnsNanos / NANOS_PER_TURN;
+    takeNewCalls(behind ? (int) Math.min(earned, MAX_TURNS) : MAX_TURNS);
     flush();
+  }
+
+  private void takeCommits(int wanted) {
+    for (int taken = 0; taken < wanted && newCalls.size() > 0; ) {
+      List<Runnable> turn = newCalls.takeTurnOfCommits();
+      if (turn.isEmpty()) {
+        return;
+      }
+      turn.forEach(Runnable::run);
+      taken += turn.size();
+    }
   }
 
   private void takeNewCalls(int turns) {
@@ -233,7 +257,8 @@ public final class CoreLoop implements Executor, AutoCloseable {
    */
   public void flushIfLate(boolean restIsLong) {
     long spentNanos = System.nanoTime() - unflushedSinceNanos;
-    if (!behind && (restIsLong || spentNanos >= Math.max(LONG_TASK_NANOS, lastFlushNanos))) {
+    long lateNanos = Math.max(behind ? MAX_UNFLUSHED_NANOS : LONG_TASK_NANOS, lastFlushNanos);
+    if ((!behind && restIsLong) || spentNanos >= lateNanos) {
       flush();
     }
   }

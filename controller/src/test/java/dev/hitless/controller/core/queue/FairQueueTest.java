@@ -9,9 +9,10 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
 
-/** A thousand tenants that always have another commit, and how many of them are let out at once. */
+/** Tenants that always have another commit, and how many of them are let out at once. */
 class FairQueueTest {
   private static final int WINDOW = 600;
   private static final int COST = 8;
@@ -25,7 +26,7 @@ class FairQueueTest {
   private List<FairQueue.Place> underWay = new ArrayList<>();
 
   FairQueueTest() {
-    for (int number = 0; number < 1_000; number++) {
+    for (int number = 0; number < 2_000; number++) {
       ask(places.computeIfAbsent(new TenantId("t" + number), queue::newPlace));
     }
   }
@@ -33,15 +34,44 @@ class FairQueueTest {
   @Test
   void aLongRoundTripDoesNotLimitAnOwnerThatKeepsUp() {
     assertThat(underWayAfterWavesOf(100)).isBetween(3 * NARROWEST, 5 * NARROWEST);
-    assertThat(underWayAfterWavesOf(400)).isEqualTo(8 * NARROWEST);
+    assertThat(underWayAfterWavesOf(400)).isEqualTo(16 * NARROWEST);
   }
 
   @Test
-  void theWindowNarrowsAgainWhenTheOwnerFallsBehind() {
+  void aWindowThatOnlyMakesWavesSlowerNarrowsAgain() {
     underWayAfterWavesOf(400);
     behind = true;
 
-    assertThat(underWayAfterWavesOf(400)).isEqualTo(NARROWEST);
+    // The owner takes 2 ms over each wave, so the narrowest window takes 150.
+    assertThat(underWayAfter(40, waves -> 2L * waves)).isBetween(NARROWEST, 4 * NARROWEST);
+  }
+
+  @Test
+  void wavesThatAreSlowHoweverFewTheyAreWidenItThoughTheOwnerIsBehind() {
+    behind = true;
+
+    assertThat(underWayAfter(20, _ -> 600)).isEqualTo(16 * NARROWEST);
+  }
+
+  @Test
+  void aBacklogAfterACalmTimeIsLetOutAtOnceAndItsOwnSlownessDoesNotStopThat() {
+    behind = true;
+    calmWithWavesOf(100);
+
+    places.values().forEach(this::ask);
+
+    assertThat(underWay).hasSize(16 * NARROWEST);
+    assertThat(underWayAfter(2, _ -> 1_000)).isEqualTo(16 * NARROWEST);
+    assertThat(underWayAfter(8, _ -> 1_000)).isLessThan(2 * NARROWEST);
+  }
+
+  @Test
+  void aBacklogFindsANarrowWindowWhereWavesAreVeryQuickOrVerySlow() {
+    calmWithWavesOf(8);
+    assertThat(queue.roomForCommits()).isEqualTo(NARROWEST);
+
+    calmWithWavesOf(1_900);
+    assertThat(queue.roomForCommits()).isEqualTo(2 * NARROWEST);
   }
 
   @Test
@@ -58,12 +88,28 @@ class FairQueueTest {
   @Test
   void neitherQuickNorVerySlowWavesWidenIt() {
     assertThat(underWayAfterWavesOf(20)).isEqualTo(NARROWEST);
-    assertThat(underWayAfterWavesOf(600)).isEqualTo(NARROWEST);
+    assertThat(underWayAfterWavesOf(2_000)).isEqualTo(NARROWEST);
+  }
+
+  private void calmWithWavesOf(long waveMs) {
+    places.values().forEach(FairQueue.Place::leave);
+    FairQueue.Place only = queue.newPlace(new TenantId("only"));
+    for (int wave = 0; wave < 300; wave++) {
+      ask(only);
+      out.advanceTo(out.nowMs() + waveMs);
+      only.leave();
+    }
+    underWay.clear();
   }
 
   private int underWayAfterWavesOf(long waveMs) {
-    for (int round = 0; round < 12; round++) {
-      out.advanceTo(out.nowMs() + waveMs);
+    return underWayAfter(12, _ -> waveMs);
+  }
+
+  /** {@code waveMs} gives the time that so many waves take together. */
+  private int underWayAfter(int rounds, IntToLongFunction waveMs) {
+    for (int round = 0; round < rounds; round++) {
+      out.advanceTo(out.nowMs() + waveMs.applyAsLong(underWay.size()));
       List<FairQueue.Place> ending = underWay;
       underWay = new ArrayList<>();
       for (FairQueue.Place place : ending) {

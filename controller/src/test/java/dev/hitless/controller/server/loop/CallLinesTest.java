@@ -41,6 +41,18 @@ class CallLinesTest {
   }
 
   @Test
+  void extraTurnsForCommitsGoRoundTheTokensAndCostNoLookupItsPlace() {
+    offer(POLLS, "t0", "poll");
+    IntStream.range(0, 3).forEach(number -> offer(FLOOD, "t" + number, "commit" + number));
+    offer(QUIET, "acme", "quiet");
+
+    IntStream.range(0, 3).forEach(_ -> lines.takeTurnOfCommits().forEach(Runnable::run));
+    takeTurns(1);
+
+    assertThat(delivered).containsExactly("commit0", "quiet", "commit1", "poll");
+  }
+
+  @Test
   void aRepeatOfACallThatStillWaitsIsDeliveredOnce() {
     offer(FLOOD, "acme", "first");
     nowNanos += 2 * CallLines.MAX_WAIT.toNanos();

@@ -39,6 +39,31 @@ class CoreLoopTest {
     }
   }
 
+  @Test
+  void commitsThatTheCoreCanBeginAtOnceDoNotWaitForManyBatchesOrBehindLookups() {
+    var core = new Controller(new ControllerId("c1"), 1, new DigestKey(1, 1), CoreSettings.DEFAULT);
+    int room = core.roomForCommits();
+    try (var coreLoop = new CoreLoop(core, failure -> done.add(failure.toString()))) {
+      var begun = new CompletableFuture<Boolean>();
+      var release = new CompletableFuture<Boolean>();
+      coreLoop.execute(
+          () -> {
+            begun.complete(true);
+            release.join();
+          });
+      begun.join();
+      for (int number = 0; number < room; number++) {
+        offer(coreLoop, Call.Kind.LOOKUP, "lookup" + number);
+        offer(coreLoop, Call.Kind.COMMIT, "commit" + number);
+      }
+
+      release.complete(true);
+
+      await().atMost(Duration.ofMinutes(1)).until(() -> done.size() == 2 * room);
+      assertThat(done.subList(0, room)).hasSize(75).allMatch(each -> each.startsWith("commit"));
+    }
+  }
+
   private void offer(CoreLoop coreLoop, Call.Kind kind, String tenant) {
     Call call = Call.newBuilder().setKind(kind).setTenant(tenant).build();
     assertThat(coreLoop.offer(call, tenant, () -> done.add(tenant))).isTrue();
