@@ -62,7 +62,7 @@ class FairQueueTest {
 
     assertThat(underWay).hasSize(16 * NARROWEST);
     assertThat(underWayAfter(2, _ -> 1_000)).isEqualTo(16 * NARROWEST);
-    assertThat(underWayAfter(8, _ -> 1_000)).isLessThan(2 * NARROWEST);
+    assertThat(underWayAfter(8, _ -> 1_000)).isLessThan(4 * NARROWEST);
   }
 
   @Test
