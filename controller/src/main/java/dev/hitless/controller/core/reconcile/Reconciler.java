@@ -12,6 +12,7 @@ import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.DigestKeys;
 import dev.hitless.wire.agent.ListSlices;
@@ -75,6 +76,10 @@ public final class Reconciler {
   private final RepairQueue repairs;
   private final RepairQueue refills;
   private final RefillGate gate;
+
+  /** Of the tenants that the queues have come to. Only the store has a name by its number. */
+  private final Map<TenantNumber, TenantId> names = new HashMap<>();
+
   private long lastFlushMs;
   private long nextCheckMs;
 
@@ -156,6 +161,9 @@ public final class Reconciler {
           Math.max(1.0, replica.ownedShards().size()) / replica.ledger().ownership().shardCount();
       refills.release(elapsedMs, share);
       repairs.release(elapsedMs, share);
+      if (queuedRepairs() == 0) {
+        names.clear();
+      }
     }
     if (out.nowMs() >= nextCheckMs) {
       nextCheckMs = out.nowMs() + visits.size() / VISITS_CHECKED_PER_MS;
@@ -297,6 +305,16 @@ public final class Reconciler {
     queue.add(id, new Repair(number, missing, firm));
   }
 
+  private Optional<Tenant> find(TenantNumber number) {
+    Optional<Tenant> tenant =
+        Optional.ofNullable(names.get(number))
+            .flatMap(replica.ledger()::tenant)
+            .filter(named -> named.number().equals(number))
+            .or(() -> replica.ledger().tenant(number));
+    tenant.ifPresent(found -> names.put(number, found.id()));
+    return tenant;
+  }
+
   /** Returns the number of entries that it sends. */
   private int start(SwitchId id, Repair repair) {
     if ((repair.firm() && !sessions.suspectSlices().isWrong(id, repair.tenant()))
@@ -304,7 +322,7 @@ public final class Reconciler {
       return 0;
     }
     out.count(CoreCounters.Name.SLICES_SUSPECTED);
-    Optional<Tenant> tenant = replica.ledger().tenant(repair.tenant());
+    Optional<Tenant> tenant = find(repair.tenant());
     if (tenant.isPresent()) {
       LiveSlice.Size size = tenant.get().sliceOn(id).size();
       rollouts.repair(tenant.get().id(), id, repair.missing());

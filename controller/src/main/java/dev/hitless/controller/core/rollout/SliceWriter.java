@@ -513,8 +513,9 @@ final class SliceWriter {
 
   /** No edge stamps anything older. */
   Version stamped() {
+    stamped = stamped.max(tenant.inForce());
     if (stamped.isBefore(tenant.version())) {
-      stamped = raised(stamped, leastOfEdges(edge -> edge.proven().stamp())).max(tenant.inForce());
+      stamped = raised(stamped, leastOfEdges(edge -> edge.proven().stamp()));
     }
     return stamped;
   }
@@ -527,8 +528,9 @@ final class SliceWriter {
   }
 
   Version inForce() {
+    inForce = inForce.max(tenant.inForce());
     if (inForce.isBefore(tenant.version())) {
-      inForce = raised(inForce, leastOfEdges(this::inForceAt)).max(tenant.inForce());
+      inForce = raised(inForce, leastOfEdges(this::inForceAt));
     }
     return inForce;
   }
@@ -559,12 +561,13 @@ final class SliceWriter {
 
   Version collected() {
     Version least = current.oldest().min(stamped());
+    collected = collected.max(tenant.collected());
     if (collected.isBefore(least)) {
       for (SwitchId id : tenant.untidy()) {
         least = least.min(target(id).proven().oldest());
       }
     }
-    collected = raised(collected, least).max(tenant.collected());
+    collected = raised(collected, least);
     return collected;
   }
 
