@@ -214,8 +214,8 @@ public final class FairQueue {
     return Optional.empty();
   }
 
-  /** Whether any tenant waits for its turn, other than with a wide commit. */
-  public boolean hasNarrowWaiting() {
-    return !narrow.isEmpty();
+  /** Whether there are more small commits than the narrowest window holds. */
+  public boolean hasBacklog() {
+    return !narrow.isEmpty() || narrow.inFlightLimit.isStretched();
   }
 }

@@ -314,7 +314,7 @@ public final class Rollouts {
       // One at a time, since only the planning of a wave shows what it costs.
       queue.nextTurn().ifPresent(stirred::add);
     } while (!stirred.isEmpty());
-    sessions.waitingWrites().followQueue(queue.hasNarrowWaiting(), nowMs);
+    sessions.waitingWrites().followQueue(queue.hasBacklog(), nowMs);
     if (active.isEmpty() && !(queue.isUnused() && budgets.areUnused())) {
       throw new IllegalStateException(
           "nothing is under way, yet some of the queue's room is taken");

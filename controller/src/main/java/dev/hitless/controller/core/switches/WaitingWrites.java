@@ -64,7 +64,7 @@ public final class WaitingWrites {
     }
   }
 
-  /** Called often, with whether any commits wait for their turn. */
+  /** Called often, with whether more commits have come than go at once as a rule. */
   public void followQueue(boolean hasCommits, long nowMs) {
     if (hasCommits) {
       queueBeganMs = nowMs - queuedMs > LULL_MS ? nowMs : queueBeganMs;
