@@ -59,6 +59,7 @@ final class LogBenchmark {
       IO.println(pace + ", leader: " + ask(leader(), pace));
       IO.println(pace + ", follower: " + ask(follower(), pace));
     }
+    IO.println("c" + leader() + " leads, and each has 300/s: " + askAll("pace 300 3000"));
   }
 
   private void throughput() throws IOException {
