@@ -12,6 +12,9 @@ public enum Feature {
   /** A listener can be a spare, which the leader makes a voter in place of a dead one. */
   SPARES(FormatLevel.NINTH_RELEASE),
 
+  /** A controller sends records while earlier ones are on their way, and they share entries. */
+  CHAINED_PARCELS(FormatLevel.ELEVENTH_RELEASE),
+
   /** A dark switch, or one that an operator names, is isolated until its tables are right. */
   ISOLATION(FormatLevel.EIGHTH_RELEASE),
 

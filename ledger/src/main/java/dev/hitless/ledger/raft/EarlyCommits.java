@@ -80,6 +80,11 @@ final class EarlyCommits {
     }
   }
 
+  static boolean offersNoneAfter(long index, AppendEntriesRequestProto request) {
+    List<Long> offer = request.getUnknownFields().getField(FIELD).getFixed64List();
+    return offer.isEmpty() || offer.getFirst() <= index;
+  }
+
   static boolean hasOffer(AppendEntriesRequestProto request) {
     return request.getUnknownFields().hasField(FIELD);
   }

@@ -1,6 +1,5 @@
 package dev.hitless.ledger.raft;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.hitless.wire.replication.Parcel;
 import dev.hitless.wire.replication.RecordPart;
@@ -35,9 +34,10 @@ final class EntryBatcher {
   private final Deque<Reads> readsSent = new ArrayDeque<>();
   private List<Runnable> readsWaiting = new ArrayList<>();
 
-  /** Of the records that the latest parcel holds, or completes. */
+  /** Of the records that the parcel being packed holds, or completes. */
   private final List<Withdrawal> withdrawals = new ArrayList<>();
 
+  private Runnable onNextOffer = () -> {};
   private long waitingBytes;
   private int partsSent;
   private long sequence;
@@ -57,17 +57,30 @@ final class EntryBatcher {
     }
     records.add(new Offered(record, withdrawal));
     waitingBytes += cost(record);
-    notifyAll();
+    onOffered();
     return true;
   }
 
   synchronized void offerRead(Runnable callback) {
     readsWaiting.add(callback);
+    onOffered();
+  }
+
+  private void onOffered() {
     notifyAll();
+    onNextOffer.run();
+    onNextOffer = () -> {};
+  }
+
+  /** Whether there is something to send. If not, the callback is run as soon as there is. */
+  synchronized boolean hasWaiting(Runnable otherwise) {
+    boolean hasWaiting = !records.isEmpty() || !readsWaiting.isEmpty();
+    onNextOffer = hasWaiting ? () -> {} : otherwise;
+    return hasWaiting;
   }
 
   /** Waits until there is something to send. */
-  synchronized Parcel takeParcel() throws InterruptedException {
+  synchronized PackedParcel takeParcel() throws InterruptedException {
     while (records.isEmpty() && readsWaiting.isEmpty()) {
       wait();
     }
@@ -79,38 +92,23 @@ final class EntryBatcher {
       readsWaiting = new ArrayList<>();
     }
     if (!records.isEmpty() && cost(records.getFirst().bytes()) > PARCEL_BYTES) {
-      return parcel.setPart(nextPart()).build();
+      return new PackedParcel(parcel.setPart(nextPart()).build(), List.copyOf(withdrawals));
     }
     int room = PARCEL_BYTES;
     while (!records.isEmpty() && cost(records.getFirst().bytes()) <= room) {
       room -= cost(records.getFirst().bytes());
       parcel.addRecords(UnsafeByteOperations.unsafeWrap(removeFirst()));
     }
-    return parcel.build();
-  }
-
-  /**
-   * The latest parcel, as it may be sent now. An earlier copy may still land, and then the log
-   * drops this one as a repeat.
-   */
-  synchronized Parcel withoutWithdrawn(Parcel latest) {
-    Parcel.Builder parcel = latest.toBuilder();
-    for (int index = 0; index < withdrawals.size(); index++) {
-      if (withdrawals.get(index).substitute().orElse(null) instanceof byte[] substitute) {
-        ByteString bytes = UnsafeByteOperations.unsafeWrap(substitute);
-        if (latest.hasPart()) {
-          parcel.clearPart().addRecords(bytes);
-        } else {
-          parcel.setRecords(index, bytes);
-        }
-      }
-    }
-    return parcel.build();
+    return new PackedParcel(parcel.build(), List.copyOf(withdrawals));
   }
 
   /** Whether this process packed the parcel, rather than another member or an earlier process. */
   boolean packed(String parcelOrigin, long parcelIncarnation) {
     return parcelIncarnation == incarnation && Objects.equals(parcelOrigin, origin);
+  }
+
+  boolean packed(Parcel parcel) {
+    return packed(parcel.getOrigin(), parcel.getIncarnation());
   }
 
   String origin() {

@@ -67,12 +67,17 @@ final class EntryDecoder {
     return stored == null ? OriginProgress.getDefaultInstance() : OriginProgress.parseFrom(stored);
   }
 
-  void unpack(Parcel parcel, Consumer<byte[]> apply) throws InvalidProtocolBufferException {
+  /**
+   * Returns false if it has overtaken the parcel that it is chained to, and so has to come again.
+   */
+  boolean unpack(Parcel parcel, Consumer<byte[]> apply) throws InvalidProtocolBufferException {
     String origin = parcel.getOrigin();
     OriginProgress before = progress(origin);
     boolean sameProcess = before.getIncarnation() == parcel.getIncarnation();
     if (sameProcess && parcel.getSequence() <= before.getSequence()) {
-      return;
+      return true;
+    } else if (!mayFollow(parcel, sameProcess ? before.getSequence() : 0)) {
+      return false;
     }
     int held = before.getPartsHeld();
     if (!sameProcess || !parcel.hasPart() || parcel.getPart().getNumber() != held) {
@@ -90,6 +95,12 @@ final class EntryDecoder {
             .setSequence(parcel.getSequence())
             .setPartsHeld(held);
     store.put(key(PROGRESS, origin, 0), after.build().toByteArray());
+    return true;
+  }
+
+  /** Whether it applies, or has applied, once its origin's parcels have up to that one. */
+  static boolean mayFollow(Parcel parcel, long sequence) {
+    return !parcel.getChained() || parcel.getSequence() <= sequence + 1;
   }
 
   /** Returns how many parts are held afterwards. */

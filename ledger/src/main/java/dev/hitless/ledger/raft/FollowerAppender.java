@@ -218,12 +218,16 @@ final class FollowerAppender extends LogAppenderBase {
         && transport.keepsOrder(getFollowerId().toString(), RaftRpcs.APPEND);
   }
 
+  /**
+   * The follower's sync takes about as long as this member's. A batch that left before that has
+   * ended would only wait there, with few entries, and in front of the offer of the one before. See
+   * journal/decisions/appends-under-load.md.
+   */
   private boolean hasRoomForEntries() {
-    int batches = 0;
-    for (Sent sent : underWay) {
-      batches += sent.next() > sent.first() ? 1 : 0;
-    }
-    return batches < MAX_BATCHES_UNDER_WAY;
+    List<Sent> batches = underWay.stream().filter(sent -> sent.next() > sent.first()).toList();
+    return batches.isEmpty()
+        || (batches.size() < MAX_BATCHES_UNDER_WAY
+            && getRaftLog().getFlushIndex() >= batches.getLast().next() - 1);
   }
 
   /** The newest entry up to that one for {@link EarlyCommits#offering}, or -1. */

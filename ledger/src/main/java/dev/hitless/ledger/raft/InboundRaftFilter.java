@@ -91,6 +91,7 @@ final class InboundRaftFilter {
       synchronized (writing) {
         requireTakingPart();
         AppendEntriesRequestProto news = withoutHeldEntries(withSafeCommit(request));
+        commitBeforeStoring(news);
         reply =
             cutsTheLog(news)
                 ? promises.whileCuttingTo(
@@ -108,6 +109,21 @@ final class InboundRaftFilter {
     long committed = raft.commitIndex();
     boolean isItsOwn = raft.term() == request.getLeaderTerm();
     return reply.toBuilder().setFollowerCommit(isItsOwn ? committed : -1).build();
+  }
+
+  /** What a request says of the entries before its own needn't wait for their sync. */
+  private void commitBeforeStoring(AppendEntriesRequestProto news) throws IOException {
+    var previous = TermIndex.valueOf(news.getPreviousLog());
+    if (!news.hasPreviousLog()
+        || news.getLeaderTerm() != raft.term()
+        || !raft.division().getRaftLog().contains(previous)) {
+      return;
+    }
+    long committed = Math.min(news.getLeaderCommit(), previous.getIndex());
+    new RatisInternals(raft.division()).commitAsFollower(committed, raft.term());
+    if (EarlyCommits.offersNoneAfter(previous.getIndex(), news)) {
+      takeOffer(news);
+    }
   }
 
   /** The heartbeats that go beside a slow append have none, and so don't wait for it. */

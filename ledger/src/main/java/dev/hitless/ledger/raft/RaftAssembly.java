@@ -45,6 +45,7 @@ final class RaftAssembly {
   int port;
 
   private final LogSettings settings;
+  private final ReplicatedState state;
 
   private final MembersFile membersFile;
   private final KnownVoters knownVoters;
@@ -60,6 +61,7 @@ final class RaftAssembly {
       Consumer<LogFailure> onFatal)
       throws IOException {
     this.settings = settings;
+    this.state = state;
     String name = settings.name();
     fatalErrorHandler = new FatalErrorHandler(settings.directory(), onFatal);
     entryBatcher = new EntryBatcher(name, ThreadLocalRandom.current().nextLong());
@@ -179,7 +181,16 @@ final class RaftAssembly {
     refuseOutgrownDisk();
     refuseJoiningBackup();
     promises.open(settings);
-    var proposer = new Proposer(entryBatcher, localMemberState, raft, transport);
+    var entryAssembler = new EntryAssembler(raft::append, state::mayChainParcels, System::nanoTime);
+    localMemberState.earlyCommits.syncListeners().add(entryAssembler::onSynced);
+    var proposer =
+        new Proposer(
+            entryBatcher,
+            localMemberState,
+            raft,
+            entryAssembler,
+            transport,
+            state::mayChainParcels);
     inboundRaftFilter.serveOn(transport);
     var fetcher = new LogFetcher(raft, transport, inboundRaftFilter);
     try {
@@ -188,6 +199,7 @@ final class RaftAssembly {
       throw abandon("the ledger can't listen on " + settings.listen() + ": " + e.getCause(), e);
     }
     spawn("proposer", proposer);
+    spawn("entries", entryAssembler);
     spawn(
         "gate",
         new StartGateDriver(

@@ -130,24 +130,25 @@ final class RatisStateMachine extends BaseStateMachine {
 
   private void handOver(LogEntryProto entry) throws IOException {
     var content = entry.getStateMachineLogEntry().getLogData();
-    Parcel parcel = Parcel.parseFrom(content.asReadOnlyByteBuffer());
+    List<Parcel> parcels =
+        EntryAssembler.parcelsIn(Parcel.parseFrom(content.asReadOnlyByteBuffer()));
     int cost = content.size() + ENTRY_OVERHEAD_BYTES;
     folder.syncThrough(entry.getIndex()).join();
     if (awaitRoom(cost)) {
-      boolean isOwn = entryBatcher.packed(parcel.getOrigin(), parcel.getIncarnation());
       // The author of a record has read all that already.
-      if (!isOwn) {
-        driver.readAhead(parcel);
-      }
+      parcels.stream().filter(parcel -> !entryBatcher.packed(parcel)).forEach(driver::readAhead);
       driver.apply(
           new LogPosition(entry.getTerm(), entry.getIndex()),
-          parcel,
+          parcels,
           () -> {
             room.release(cost);
             snapshotter.countApplied(cost);
           });
-      if (isOwn) {
-        localMemberState.onOwnParcelCommitted(parcel.getSequence());
+      for (Parcel parcel : parcels) {
+        if (entryBatcher.packed(parcel)
+            && EntryDecoder.mayFollow(parcel, localMemberState.committedSequence())) {
+          localMemberState.onOwnParcelCommitted(parcel.getSequence());
+        }
       }
     }
   }

@@ -63,6 +63,14 @@ public interface ReplicatedState {
     return true;
   }
 
+  /**
+   * Whether every member knows of chained parcels, and of parcels that share an entry. Asked on any
+   * thread, and must not block.
+   */
+  default boolean mayChainParcels() {
+    return true;
+  }
+
   /** Checks a copy of the store, which it may change. It comes rarely, on a thread of its own. */
   default void examine(Store copy) {}
 

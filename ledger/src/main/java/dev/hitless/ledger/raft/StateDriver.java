@@ -81,7 +81,7 @@ final class StateDriver {
     parcel.getRecordsList().forEach(state::readAhead);
   }
 
-  void apply(LogPosition position, Parcel parcel, Runnable afterwards) {
+  void apply(LogPosition position, List<Parcel> parcels, Runnable afterwards) {
     run(
         "applying entry " + position.index(),
         () -> {
@@ -97,13 +97,18 @@ final class StateDriver {
             entryDecoder.addSkip(unstoredSkips.removeFirst());
             localMemberState.setSkips(entryDecoder.skips());
           }
-          entryDecoder.unpack(parcel, state::apply);
+          long ownSequence = 0;
+          for (Parcel parcel : parcels) {
+            if (entryDecoder.unpack(parcel, state::apply) && entryBatcher.packed(parcel)) {
+              ownSequence = parcel.getSequence();
+            }
+          }
           clusterIdFile.writeIfMissing(state.cluster());
           entryDecoder.setPosition(position);
           live.endBatch();
           afterwards.run();
-          if (entryBatcher.packed(parcel.getOrigin(), parcel.getIncarnation())) {
-            finishReads(parcel.getSequence());
+          if (ownSequence > 0) {
+            finishReads(ownSequence);
           }
         });
   }

@@ -6,11 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.FutureTask;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.MetadataProto;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EarlyCommitsTest {
   private static final long TERM = 3;
@@ -42,6 +47,43 @@ class EarlyCommitsTest {
             return distant.log.status().commitIndex() > head.log.status().commitIndex();
           });
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void whatIsSaidOfAnEarlierEntryDoesNotWaitForTheSyncOfTheNext(
+      boolean isOffer, @TempDir Path disks) throws Exception {
+    try (var cluster = new Cluster(disks, "a", "b", "c")) {
+      Node node = cluster.start("a");
+      InboundRaftFilter inboundRaftFilter = InboundRaftFilterTest.openDoorTo(node, follower);
+      follower.earlyCommits.onRollCall("b", leader.startId(), 0);
+      inboundRaftFilter.append(from("b", TERM).setLeaderCommit(-1).addEntries(entry(0)).build());
+      var next =
+          from("b", TERM)
+              .setPreviousLog(TermIndex.valueOf(TERM, 0).toProto())
+              .setLeaderCommit(isOffer ? -1 : 0)
+              .addEntries(entry(1))
+              .build();
+      LocalRaft raft = node.log.raftAssembly.raft;
+      var append =
+          new FutureTask<>(
+              () -> inboundRaftFilter.append(isOffer ? leader.offering(0, next) : next));
+
+      // Ratis takes no entry without this lock.
+      synchronized (raft.division()) {
+        Thread.ofPlatform().start(append);
+        eventually("the first is committed", () -> raft.commitIndex() == 0);
+      }
+
+      assertThat(append.get().getResult()).isEqualTo(AppendResult.SUCCESS);
+    }
+  }
+
+  private static LogEntryProto.Builder entry(long index) {
+    return LogEntryProto.newBuilder()
+        .setTerm(TERM)
+        .setIndex(index)
+        .setMetadataEntry(MetadataProto.getDefaultInstance());
   }
 
   @Test
@@ -76,11 +118,7 @@ class EarlyCommitsTest {
       InboundRaftFilter inboundRaftFilter = InboundRaftFilterTest.openDoorTo(node, follower);
       follower.earlyCommits.onRollCall("b", leader.startId(), 0);
       AppendEntriesRequestProto heartbeat = from("b", TERM).setLeaderCommit(-1).build();
-      var first =
-          LogEntryProto.newBuilder()
-              .setTerm(TERM)
-              .setMetadataEntry(MetadataProto.getDefaultInstance());
-      inboundRaftFilter.append(heartbeat.toBuilder().addEntries(first).build());
+      inboundRaftFilter.append(heartbeat.toBuilder().addEntries(entry(0)).build());
       meanwhile.happen(inboundRaftFilter);
 
       inboundRaftFilter.append(leader.offering(index, heartbeat));

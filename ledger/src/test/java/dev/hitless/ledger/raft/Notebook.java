@@ -26,6 +26,7 @@ final class Notebook implements ReplicatedState {
   byte @Nullable [] examined;
   volatile ClusterId cluster = ClusterId.NONE;
   volatile boolean atWork = true;
+  volatile boolean mayChainParcels = true;
   volatile BooleanSupplier diskHangs = () -> false;
   volatile Optional<String> leader = Optional.empty();
 
@@ -107,6 +108,11 @@ final class Notebook implements ReplicatedState {
   @Override
   public void leaderChanged(Optional<String> current) {
     leader = current;
+  }
+
+  @Override
+  public boolean mayChainParcels() {
+    return mayChainParcels;
   }
 
   @Override

@@ -30,7 +30,7 @@ class ParcelTest {
 
   private static Parcel parcelOf(EntryBatcher from, byte[] record) throws InterruptedException {
     from.offer(record, Withdrawal.NEVER);
-    return from.takeParcel();
+    return from.takeParcel().parcel();
   }
 
   @ParameterizedTest
@@ -41,7 +41,7 @@ class ParcelTest {
     entryBatcher.offer(SMALL, Withdrawal.NEVER);
 
     while (applied.size() < 2) {
-      commit(entryBatcher.takeParcel());
+      commit(entryBatcher.takeParcel().parcel());
     }
 
     assertThat(applied).containsExactly(record, SMALL);
@@ -58,18 +58,33 @@ class ParcelTest {
         part,
         first,
         part,
-        entryBatcher.takeParcel(),
+        entryBatcher.takeParcel().parcel(),
         part,
-        entryBatcher.takeParcel());
+        entryBatcher.takeParcel().parcel());
 
     assertThat(applied).containsExactly(SMALL, THREE_PARTS);
+  }
+
+  @Test
+  void aChainedParcelThatOvertakesAnotherAppliesOnlyWhenItComesAgain() throws Exception {
+    byte[] second = {2};
+    byte[] third = {3};
+    Parcel first = parcelOf(entryBatcher, SMALL);
+    Parcel chained = parcelOf(entryBatcher, second).toBuilder().setChained(true).build();
+    Parcel last = parcelOf(entryBatcher, third).toBuilder().setChained(true).build();
+
+    commit(chained, first, last);
+    assertThat(applied).containsExactly(SMALL);
+
+    commit(chained, last, chained);
+    assertThat(applied).containsExactly(SMALL, second, third);
   }
 
   @Test
   void aLargeRecordSurvivesASnapshotAndOtherMembersRecordsBetweenItsParts() throws Exception {
     commit(parcelOf(entryBatcher, THREE_PARTS), parcelOf(new EntryBatcher("b", 2), SMALL));
     store = store.copy();
-    commit(entryBatcher.takeParcel(), entryBatcher.takeParcel());
+    commit(entryBatcher.takeParcel().parcel(), entryBatcher.takeParcel().parcel());
 
     assertThat(applied).containsExactly(SMALL, THREE_PARTS);
   }
@@ -77,7 +92,7 @@ class ParcelTest {
   @Test
   void aRecordWhoseOriginDiedHalfwayIsDroppedAndLeavesNothingBehind() throws Exception {
     commit(parcelOf(entryBatcher, THREE_PARTS), parcelOf(new EntryBatcher("a", 2), SMALL));
-    commit(entryBatcher.takeParcel(), entryBatcher.takeParcel());
+    commit(entryBatcher.takeParcel().parcel(), entryBatcher.takeParcel().parcel());
 
     assertThat(applied).containsExactly(SMALL);
     List<byte[]> kept = new ArrayList<>();
@@ -90,7 +105,7 @@ class ParcelTest {
     Parcel earlier = parcelOf(entryBatcher, SMALL);
     Runnable read = () -> {};
     entryBatcher.offerRead(read);
-    Parcel later = entryBatcher.takeParcel();
+    Parcel later = entryBatcher.takeParcel().parcel();
 
     assertThat(entryBatcher.takeReads(earlier.getSequence())).isEmpty();
     assertThat(entryBatcher.takeReads(later.getSequence())).containsExactly(read);
@@ -111,9 +126,9 @@ class ParcelTest {
     byte[] substitute = {1};
     entryBatcher.offer(SMALL, Withdrawal.NEVER);
     entryBatcher.offer(SMALL, () -> Optional.of(substitute));
-    Parcel asPacked = entryBatcher.takeParcel();
+    PackedParcel asPacked = entryBatcher.takeParcel();
 
-    commit(entryBatcher.withoutWithdrawn(asPacked), asPacked);
+    commit(asPacked.withoutWithdrawn(), asPacked.parcel());
 
     assertThat(applied).containsExactly(SMALL, substitute);
   }
@@ -121,9 +136,9 @@ class ParcelTest {
   @Test
   void aLargeRecordCanBeWithdrawnUntilItsLastPartHasLeft() throws Exception {
     entryBatcher.offer(THREE_PARTS, () -> Optional.of(SMALL));
-    commit(entryBatcher.takeParcel(), entryBatcher.takeParcel());
+    commit(entryBatcher.takeParcel().parcel(), entryBatcher.takeParcel().parcel());
 
-    commit(entryBatcher.withoutWithdrawn(entryBatcher.takeParcel()));
+    commit(entryBatcher.takeParcel().withoutWithdrawn());
 
     assertThat(applied).containsExactly(SMALL);
   }

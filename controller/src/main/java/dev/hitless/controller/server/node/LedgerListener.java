@@ -21,6 +21,7 @@ import dev.hitless.ledger.state.Quarantines;
 import dev.hitless.ledger.state.ReadAhead;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.ClusterId;
+import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.trust.RevocationList;
 import dev.hitless.trust.Revocations;
@@ -216,6 +217,11 @@ final class LedgerListener implements ReplicatedState {
   @Override
   public boolean mayRecordPromises() {
     return level >= FormatLevel.SIXTH_RELEASE;
+  }
+
+  @Override
+  public boolean mayChainParcels() {
+    return Feature.CHAINED_PARCELS.isOnAt(level);
   }
 
   @Override
