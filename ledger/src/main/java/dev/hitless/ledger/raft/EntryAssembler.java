@@ -50,6 +50,7 @@ final class EntryAssembler implements Runnable {
     this.log = log;
     this.mayShare = mayShare;
     this.nanoTime = nanoTime;
+    syncedNanos = nanoTime.getAsLong();
   }
 
   /** The parcels of an entry, in the order in which they apply. */
