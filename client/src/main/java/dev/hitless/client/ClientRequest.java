@@ -30,6 +30,7 @@ final class ClientRequest<R> {
   private static final long LONGEST_BACKOFF_NANOS = Duration.ofMillis(200).toNanos();
   private static final long CHANGE_WANTED_NANOS = Duration.ofMillis(200).toNanos();
   private static final int HEDGE_SPACING = 3;
+  private static final int TRIES_IN_A_ROW = 3;
 
   private final Payload<R> payload;
   private final Timing timing;
@@ -280,9 +281,12 @@ final class ClientRequest<R> {
 
   private void retryLater(ControllerChannel controllerChannel, Problem problem) {
     failures++;
-    lastFailedAt = controllerChannel;
     lastProblem = problem;
     toldToWait = problem.getRetryAfterMs() > 0;
+    // Another controller would only pass it on to that owner. The fault may be in its API, though.
+    boolean staysWithOwner =
+        toldToWait && isOwner(controllerChannel) && failures % TRIES_IN_A_ROW != 0;
+    lastFailedAt = staysWithOwner ? null : controllerChannel;
     long waitNanos;
     if (toldToWait) {
       dispatcher.count(Counters.OVERLOAD);

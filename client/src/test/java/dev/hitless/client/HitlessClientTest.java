@@ -70,15 +70,53 @@ class HitlessClientTest {
 
   @Test
   void commitsGoToTheirTenantsOwnerAndFollowIt() {
-    for (FakeController owner : cluster) {
-      cluster.forEach(each -> each.ownsShard = List.of(each == owner));
-      // Without an owner they would go round, and never reach one controller so often in a row.
-      for (int inARow = 0; inARow < 50; ) {
-        int before = owner.received.size();
-        commitAll(1);
-        inARow = owner.received.size() > before ? inARow + 1 : 0;
-      }
+    cluster.forEach(this::makeOwner);
+  }
+
+  @Test
+  void aCommitThatItsOwnerTellsToWaitGoesBackThereBeforeItTriesAnother() {
+    FakeController owner = makeOwner(cluster.getFirst());
+    owner.behaviour = failWith(Problem.newBuilder().setRetryAfterMs(1));
+
+    // A late ping sends an attempt elsewhere, so a crowded machine may need several commits.
+    await()
+        .atMost(LONG)
+        .until(
+            () -> {
+              owner.received.clear();
+              return commitAll(1) > 0 && owner.received.size() == 3;
+            });
+  }
+
+  @Test
+  void aCommitThatWaitsAtAWorkingOwnerIsNotHedged() {
+    FakeController owner = makeOwner(cluster.getFirst());
+    owner.behaviour =
+        (request, answer) ->
+            (request.getRequestId().startsWith("slow") ? HANG : COMMIT).accept(request, answer);
+
+    // A stall of the owner is grounds for a hedge, so a crowded machine may need several commits.
+    await()
+        .atMost(LONG)
+        .until(
+            () -> {
+              var slow = client.commit(CHANGE.toBuilder().setRequestId("slow").build());
+              for (long from = System.nanoTime(); System.nanoTime() - from < 600_000_000; ) {
+                commitAll(1);
+              }
+              return !slow.isDone();
+            });
+  }
+
+  private FakeController makeOwner(FakeController owner) {
+    cluster.forEach(each -> each.ownsShard = List.of(each == owner));
+    // Without an owner they would go round, and never reach one controller so often in a row.
+    for (int inARow = 0; inARow < 50; ) {
+      int before = owner.received.size();
+      commitAll(1);
+      inARow = owner.received.size() > before ? inARow + 1 : 0;
     }
+    return owner;
   }
 
   @Test

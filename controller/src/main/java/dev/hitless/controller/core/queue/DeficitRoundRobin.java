@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.function.Predicate;
 
 /**
  * Chooses whose turn is next, so that all who keep waiting are served the same cost. A turn is paid
@@ -72,8 +73,12 @@ final class DeficitRoundRobin<K> {
     }
   }
 
-  /** Somebody must be waiting. It goes on waiting until it is removed. */
-  K next() {
+  /**
+   * Somebody must be waiting. It goes on waiting until it is removed.
+   *
+   * @param isForgiven whether one that waits has its debt struck off when the round reaches it
+   */
+  K next(Predicate<K> isForgiven) {
     lastWasAhead = !lastWasAhead && !ahead.isEmpty();
     if (lastWasAhead) {
       return ahead.removeFirst();
@@ -81,6 +86,9 @@ final class DeficitRoundRobin<K> {
     while (true) {
       var first = Objects.requireNonNull(round.firstEntry());
       Flow flow = first.getValue();
+      if (flow.waiting && flow.credit <= 0 && isForgiven.test(first.getKey())) {
+        flow.credit = 1;
+      }
       if (flow.waiting && flow.credit > 0) {
         return first.getKey();
       }

@@ -43,6 +43,7 @@ public final class FairQueue {
   public final class Place {
     final TenantId tenant;
     long cost;
+    long waitingSinceMs;
     private final SequencedSet<String> tokens = new LinkedHashSet<>();
     private State state = State.IDLE;
     private TenantQueue tenantQueue = narrow;
@@ -74,6 +75,7 @@ public final class FairQueue {
           takeTurn(asking.getFirst());
         } else {
           state = State.WAITING;
+          waitingSinceMs = out.nowMs();
           out.count(CoreCounters.Name.WAVES_QUEUED);
         }
       }
@@ -206,7 +208,7 @@ public final class FairQueue {
   public Optional<TenantId> nextTurn() {
     for (TenantQueue tenantQueue : List.of(narrow, wide)) {
       if (!tenantQueue.isEmpty() && tenantQueue.inFlightLimit.hasRoom(out.nowMs())) {
-        TenantQueue.Turn turn = tenantQueue.next();
+        TenantQueue.Turn turn = tenantQueue.next(out.nowMs());
         turn.place().takeTurn(turn.token());
         return Optional.of(turn.place().tenant);
       }

@@ -4,9 +4,16 @@ import dev.hitless.policy.TenantId;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 
 /** The tenants that wait for one window, served by token and then by tenant. */
 final class TenantQueue {
+  /**
+   * A tenant in debt is passed over for this long at most. A round of thousands takes seconds, and
+   * the many small commits that share a busy tenant's wave would otherwise wait for dozens.
+   */
+  private static final long MAX_DEBT_MS = 1_000;
+
   /** Whose turn it is, and who pays. */
   record Turn(String token, FairQueue.Place place) {}
 
@@ -19,10 +26,12 @@ final class TenantQueue {
   final InFlightLimit inFlightLimit;
   private final Map<String, TokenLine> byToken = new HashMap<>();
   private DeficitRoundRobin<String> tokens = new DeficitRoundRobin<>();
+  private final boolean forgivesDebts;
   private long cost;
 
   TenantQueue(InFlightLimit.Kind kind, int window) {
     this.inFlightLimit = new InFlightLimit(kind, window);
+    forgivesDebts = kind == InFlightLimit.Kind.NARROW;
   }
 
   boolean isEmpty() {
@@ -56,10 +65,14 @@ final class TenantQueue {
     }
   }
 
-  Turn next() {
-    String token = tokens.next();
+  Turn next(long nowMs) {
+    String token = tokens.next(_ -> false);
     TokenLine line = Objects.requireNonNull(byToken.get(token));
-    return new Turn(token, Objects.requireNonNull(line.places.get(line.tenants.next())));
+    Function<TenantId, FairQueue.Place> placeOf = id -> Objects.requireNonNull(line.places.get(id));
+    TenantId tenant =
+        line.tenants.next(
+            id -> forgivesDebts && nowMs - placeOf.apply(id).waitingSinceMs >= MAX_DEBT_MS);
+    return new Turn(token, placeOf.apply(tenant));
   }
 
   void charge(String token, TenantId tenant, long amount) {

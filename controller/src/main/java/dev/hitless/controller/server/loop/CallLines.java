@@ -21,8 +21,14 @@ final class CallLines {
   /** As many as an owner's own queue holds. */
   static final int MAX_CALLS = 6_000;
 
-  /** A tenant's commits that are taken together share a wave, and cost little more than one. */
-  static final int MAX_CALLS_PER_TURN = 32;
+  /**
+   * A tenant's commits that are taken together share a wave, and cost little more than one. A round
+   * may take seconds, and a busy tenant's line must not grow from one to the next.
+   */
+  static final int MAX_COMMITS_PER_TURN = 256;
+
+  /** These share nothing. */
+  private static final int MAX_LOOKUPS_PER_TURN = 32;
 
   /** A token's lookups have a line of their own, since it may poll far more than it commits. */
   record Name(String token, boolean ofLookups) {}
@@ -117,7 +123,9 @@ final class CallLines {
     SequencedMap<Object, Waiting> calls = served.getValue().calls;
     List<Runnable> taken =
         Stream.generate(calls::pollFirstEntry)
-            .limit(Math.min(calls.size(), MAX_CALLS_PER_TURN))
+            .limit(
+                Math.min(
+                    calls.size(), name.ofLookups() ? MAX_LOOKUPS_PER_TURN : MAX_COMMITS_PER_TURN))
             .map(each -> each.getValue().delivery())
             .toList();
     line.size -= taken.size();

@@ -18,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,8 @@ public final class CoreLoop implements Executor, AutoCloseable {
 
   /** Of new calls, after one batch. What they cost is spent in the flush, so time can't tell. */
   private static final int MAX_TURNS = 32;
+
+  private static final int MAX_CALLS_IN_TURNS = 1_024;
 
   /** While it is behind: enough to let in a token that sends little. */
   private static final int MIN_TURNS = 4;
@@ -227,27 +230,23 @@ public final class CoreLoop implements Executor, AutoCloseable {
       long spentNanos = System.nanoTime() - began;
       task = spentNanos < longest ? inbox.poll(spentNanos < longest / 2) : null;
     }
-    takeCommits(Math.min(core.roomForCommits(), MAX_COMMITS_TO_BEGIN));
+    int room = Math.min(core.roomForCommits(), MAX_COMMITS_TO_BEGIN);
+    takeTurns(room, room, newCalls::takeTurnOfCommits);
     long sinceTurnsNanos = System.nanoTime() - began + lastFlushNanos;
     long earned = MIN_TURNS + tasks / TASKS_PER_TURN + sinceTurnsNanos / NANOS_PER_TURN;
-    takeNewCalls(behind ? (int) Math.min(earned, MAX_TURNS) : MAX_TURNS);
+    int turns = behind ? (int) Math.min(earned, MAX_TURNS) : MAX_TURNS;
+    takeTurns(turns, MAX_CALLS_IN_TURNS, newCalls::takeTurn);
     flush();
   }
 
-  private void takeCommits(int wanted) {
-    for (int taken = 0; taken < wanted && newCalls.size() > 0; ) {
-      List<Runnable> turn = newCalls.takeTurnOfCommits();
+  private void takeTurns(int maxTurns, int maxCalls, Supplier<List<Runnable>> nextTurn) {
+    for (int turns = 0, calls = 0; turns < maxTurns && calls < maxCalls; turns++) {
+      List<Runnable> turn = newCalls.size() == 0 ? List.of() : nextTurn.get();
       if (turn.isEmpty()) {
         return;
       }
       turn.forEach(Runnable::run);
-      taken += turn.size();
-    }
-  }
-
-  private void takeNewCalls(int turns) {
-    for (int turn = 0; turn < turns && newCalls.size() > 0; turn++) {
-      newCalls.takeTurn().forEach(Runnable::run);
+      calls += turn.size();
     }
   }
 

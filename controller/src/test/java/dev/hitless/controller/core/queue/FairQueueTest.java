@@ -91,6 +91,23 @@ class FairQueueTest {
     assertThat(underWayAfterWavesOf(2_000)).isEqualTo(NARROWEST);
   }
 
+  @Test
+  void aTenantWhoseManySmallCommitsSharedAWaveDoesNotWaitForManyLongRounds() {
+    FairQueue.Place busy = places.computeIfAbsent(new TenantId("busy"), queue::newPlace);
+    ask(busy);
+    while (!underWay.contains(busy)) {
+      underWayAfter(1, _ -> 20);
+    }
+    busy.begin(200);
+    long sinceMs = out.nowMs();
+    do {
+      underWayAfter(1, _ -> 20);
+    } while (!underWay.contains(busy));
+
+    // A round takes 540 ms, and its debt would last for 24 of them.
+    assertThat(out.nowMs() - sinceMs).isBetween(1_000L, 2_000L);
+  }
+
   private void calmWithWavesOf(long waveMs) {
     places.values().forEach(FairQueue.Place::leave);
     FairQueue.Place only = queue.newPlace(new TenantId("only"));

@@ -29,14 +29,28 @@ class CallLinesTest {
 
   @Test
   void aTenantsCallsGoTogetherAndInOrderButNotAllBeforeAnotherTenants() {
-    List<String> many = IntStream.range(0, 100).mapToObj(number -> "busy" + number).toList();
+    List<String> many = IntStream.range(0, 800).mapToObj(number -> "busy" + number).toList();
     many.forEach(id -> offer(FLOOD, "busy", id));
     offer(FLOOD, "acme", "calm");
 
     takeTurns(5);
 
-    assertThat(delivered.indexOf("calm")).isEqualTo(CallLines.MAX_CALLS_PER_TURN);
+    assertThat(delivered.indexOf("calm")).isEqualTo(CallLines.MAX_COMMITS_PER_TURN);
     assertThat(delivered).filteredOn(id -> id.startsWith("busy")).isEqualTo(many);
+    assertThat(lines.size()).isZero();
+  }
+
+  @Test
+  void aBusyTenantKeepsUpWithARoundThatTakesSeconds() {
+    for (int round = 0; round < 10; round++) {
+      for (int number = 0; number < 1_000; number++) {
+        nowNanos += 2_000_000;
+        String id = round + "/" + number;
+        assertThat(offer(FLOOD, number % 10 == 0 ? "busy" : id, id)).isTrue();
+      }
+      takeTurns(901);
+    }
+
     assertThat(lines.size()).isZero();
   }
 
