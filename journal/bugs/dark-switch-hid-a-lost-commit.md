@@ -14,3 +14,6 @@ and leaves an alarm for each that it has not heard. [The decision](../decisions/
 On real processes the first case now stays held, and in the second the packets passed 21 s after the controllers answered. `OldDisksTest.agentsAreToldOfNoCommitThatEveryEdgeHas` asserted the cause, and is gone.
 
 **What it cost.** Up to 80 small messages a second from each controller while commits are made, and at most one synced file in 30 s at each agent. The record that ends the hold has two new fields.
+
+**What is left.** If every agent that is heard has missed every lost commit, the controllers see exactly what they see after an ordinary loss of power beside a dark switch. So only a skip of versions at each such start, or a switch's disk on the path of every commit, would end it.
+The first breaks the promise of gapless versions, and the second only moves the gap to that switch. `aVersionThatOnlyASilentSwitchHasHeardOfIsNotGivenOutAgain` is expected to fail.

@@ -11,3 +11,6 @@
 **The tests.** In `WayBackTest`: `aRemovalOutlastsADeletionAndAVersionWithoutAFile`, `aVersionWithoutAFileBringsNoRemovedMachineBack`, `aRollbackTakesNoMachineOutFromUnderABlock` and `aRollbackLearnsNoConnectionThatAVersionSinceHasAllowed`. Also `MachinesTest.aRollbackRevivesNoSecondPlace`, `OutdatedPolicyTest` and `RandomHistoryTest`.
 
 **The cost.** A rollback by hand of an untracked tenant reads its file once more. An automatic rollback to an outdated version stays exact, since only its own rules are reserved, and the alarm names it.
+
+**What is left.** We looked at compiling an automatic rollback again too, and left it. The unconfirmed commit is the one that began to track the replies, so that may be just what has cut its operator off. A rollback that kept the tracking would not bring them back.
+`--overwrite` is the way to exactly the old version. `OutdatedPolicyTest.theAutomaticRollbackOfAnotherChangeLeavesTheRepliesTracked` is expected to fail.

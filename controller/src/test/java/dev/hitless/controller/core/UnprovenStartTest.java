@@ -5,6 +5,7 @@ import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.switches.QuarantineMessages;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.state.Quarantines;
 import dev.hitless.ledger.store.MemoryStore;
 import dev.hitless.policy.Action;
@@ -139,6 +140,24 @@ class UnprovenStartTest extends ThreeSwitches {
     assertThat(QuarantineMessages.alarms(quarantines())).singleElement(STRING).contains("[core]");
     connect(CORE);
     assertThat(QuarantineMessages.alarms(quarantines())).isEmpty();
+  }
+
+  /** To the controllers and the agents that are heard, this is just like the next test's start. */
+  @Test
+  void aVersionThatOnlyASilentSwitchHasHeardOfIsNotGivenOutAgain() {
+    var told = Witnessed.newBuilder().setLatest(anyController().markForAgents());
+    bench.agent(EAST).disk = hello -> hello.setWitnessed(told);
+    MemoryStore old = bench.copyLedger();
+    int lost = commitOn(CORE).getCommitted().getVersion();
+    reboot(WEST, CORE, EAST);
+    startFrom(old, WEST, EAST);
+    evict(CORE);
+    bench.runUntil(() -> !quarantines().isHeld());
+
+    int next = commitOn(WEST).getCommitted().getVersion();
+
+    assertThat(next).isPositive();
+    KnownBug.shows("11-N1", "to be greater than", () -> assertThat(next).isGreaterThan(lost));
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.hitless.controller.server.warmup.InProcessCluster;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.network.compile.Compiler;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.policy.Change;
@@ -100,6 +101,33 @@ class OutdatedPolicyTest {
       await()
           .atMost(TestCluster.PATIENCE)
           .until(() -> alarms(cluster.api(0)).contains("such as bank."));
+    }
+  }
+
+  @Test
+  void theAutomaticRollbackOfAnotherChangeLeavesTheRepliesTracked(@TempDir Path folder)
+      throws Exception {
+    try (var cluster = new TestCluster(folder, "c1")) {
+      String file = FILE.formatted("bank", 10, "true");
+      commitWithoutTracking(cluster, "bank", file);
+      var change =
+          CommitRequest.newBuilder()
+              .setTenant("bank")
+              .setNetwork(file.replace("8443", "8444"))
+              .setConfirmWithinMs(1)
+              .setTimeoutMs(60_000);
+      var operator =
+          OperatorGrpc.newBlockingStub(cluster.grpc(0, AdminToken.read(cluster.certificates())));
+      assertThat(operator.commit(change.build()).getVersion()).isEqualTo(2);
+      Rest admin = cluster.api(0);
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(() -> admin.get("/v1/tenants/bank").ok().get("version").asInt() == 3);
+
+      List<String> outdated =
+          admin.get("/v1/tenants?outdated=true").ok().findValuesAsText("tenant");
+
+      KnownBug.shows("11-N10", "bank", () -> assertThat(outdated).isEmpty());
     }
   }
 
