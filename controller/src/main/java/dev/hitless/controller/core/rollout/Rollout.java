@@ -565,10 +565,10 @@ final class Rollout {
   }
 
   /** In place of a first {@link #advance}, for a tenant that awaits only its packets. */
-  void beginResting(long delayMs) {
+  void beginResting() {
     collector.observe(tenant);
     timer.reset();
-    timer.reached(Math.max(out.nowMs() + 1 + delayMs, collector.firstDueMs()));
+    timer.reached(Math.max(out.nowMs() + 1, collector.firstDueMs()));
   }
 
   boolean isFinished() {

@@ -24,6 +24,7 @@ import dev.hitless.wire.peer.PeerMessage;
 import dev.hitless.wire.peer.RemovalQuery;
 import dev.hitless.wire.peer.RoomWanted;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -39,9 +40,6 @@ import java.util.stream.Stream;
 public final class Rollouts {
   private static final long SCAN_EVERY_MS = 5;
   private static final long SCAN_RESTING_EVERY_MS = 100;
-
-  /** Between the collections of the tenants that come with a shard, so that they make no burst. */
-  private static final long INHERITED_GAP_MS = 2;
 
   private static final int REVIEWS_PER_FLUSH = 64;
   private static final int ROLLOUTS_STIRRED_PER_MS = 2;
@@ -73,6 +71,7 @@ public final class Rollouts {
   private final WakeUps wakeUps = new WakeUps(SCAN_EVERY_MS);
   private final WakeUps endsOfRest = new WakeUps(SCAN_RESTING_EVERY_MS);
   private final SilentSwitchWaits silentSwitchWaits;
+  private final InheritedTenants inherited;
   private final LinkedHashSet<TenantId> stirred = new LinkedHashSet<>();
 
   /** Those to which some news of the fabric may matter. They go behind those with their own. */
@@ -105,6 +104,7 @@ public final class Rollouts {
     holds = new CapacityHolds(out, coreSettings);
     inquiries = new RemovalInquiries(replica, peerMessenger, out);
     removals = new ExpectedRemovals(replica, peerMessenger, out);
+    inherited = new InheritedTenants(coreSettings.window() / 2);
     silentSwitchWaits = new SilentSwitchWaits(replica, sessions);
   }
 
@@ -163,7 +163,7 @@ public final class Rollouts {
     holds.onWanted(wanted);
     for (String name : wanted.getHoldersList()) {
       var holder = new TenantId(name);
-      if (active.get(holder) instanceof Rollout rollout && rollout.hastenIf(_ -> true)) {
+      if (rolloutOf(holder).filter(rollout -> rollout.hastenIf(_ -> true)).isPresent()) {
         stirred.add(holder);
       }
     }
@@ -184,8 +184,7 @@ public final class Rollouts {
 
   /** Whether the switch has yet to confirm a write that a commit of the tenant has called for. */
   public boolean awaitsWrite(TenantId id, SwitchId switchId) {
-    Rollout rollout = active.get(id);
-    return rollout != null && rollout.awaitsWrite(switchId);
+    return rolloutOf(id).filter(rollout -> rollout.awaitsWrite(switchId)).isPresent();
   }
 
   /** Whether a tenant that depends on that restarting switch is about to get a new stamp. */
@@ -217,27 +216,53 @@ public final class Rollouts {
         ownedSince.keySet().stream().filter(kept.negate()).count());
     ownedSince.keySet().stream().filter(kept.negate()).forEach(removals::onShardGained);
     drop(id -> !kept.test(ownership.shardOf(id)));
-    long delayMs = 0;
+    var unhurried = new ArrayList<Tenant>();
     for (Tenant tenant : replica.ledger().unfinishedTenants()) {
       if (!ownedSince.containsKey(ownership.shardOf(tenant.id()))) {
         continue;
-      } else if (awake.containsKey(tenant.id()) || !tenant.awaitsOnlyPackets()) {
+      } else if (awake.containsKey(tenant.id()) || !InheritedTenants.mayWait(tenant)) {
         change(tenant.id(), _ -> {});
       } else if (!active.containsKey(tenant.id())) {
-        Rollout rollout = active.computeIfAbsent(tenant.id(), this::newRollout);
-        rollout.beginResting(delayMs);
-        rest(tenant.id(), rollout);
-        delayMs += INHERITED_GAP_MS;
+        unhurried.add(tenant);
+      } else if (!tenant.awaitsOnlyPackets()) {
+        toReview.add(tenant.id());
       }
     }
+    inherited.replaceWith(unhurried);
     List<Parked> calls = List.copyOf(parked);
     parked.clear();
     calls.forEach(each -> take(each.caller(), each.call()));
   }
 
+  private void takeUp(TenantId id) {
+    if (replica.ledger().tenantOrUnborn(id).awaitsOnlyPackets()) {
+      Rollout rollout = active.computeIfAbsent(id, this::newRollout);
+      rollout.beginResting();
+      rest(id, rollout);
+    } else {
+      change(id, _ -> {});
+    }
+  }
+
+  /** One that has been inherited is taken up for this, ahead of its turn. */
+  private Optional<Rollout> rolloutOf(TenantId id) {
+    if (inherited.includes(id)) {
+      takeUp(id);
+    }
+    return Optional.ofNullable(active.get(id));
+  }
+
+  private void hastenWhere(Predicate<Tenant> isInTheWay) {
+    inherited.all().stream()
+        .filter(id -> isInTheWay.test(replica.ledger().tenantOrUnborn(id)))
+        .forEach(this::takeUp);
+    stirWhere(active, rollout -> rollout.hastenIf(isInTheWay));
+  }
+
   /** A snapshot skips records, and with them the outcomes that calls are waiting for. */
   public void dropAll() {
     drop(_ -> true);
+    inherited.replaceWith(List.of());
     dryRuns.dropAll();
   }
 
@@ -300,9 +325,8 @@ public final class Rollouts {
     wakeUps.takeDue(nowMs, this::stirIfDue);
     endsOfRest.takeDue(nowMs, this::stirIfDue);
     review();
-    capacityDemand
-        .take()
-        .ifPresent(inTheWay -> stirWhere(active, rollout -> rollout.hastenIf(inTheWay)));
+    inherited.takeDue(nowMs, this::takeUp);
+    capacityDemand.take().ifPresent(this::hastenWhere);
     while (!parked.isEmpty() && parked.getFirst().untilMs() < nowMs) {
       parked.removeFirst();
     }
@@ -363,6 +387,7 @@ public final class Rollouts {
   }
 
   private Rollout newRollout(TenantId id) {
+    inherited.remove(id);
     Tenant tenant = replica.ledger().tenantOrUnborn(id);
     return new Rollout(
         replica,
@@ -382,7 +407,7 @@ public final class Rollouts {
   }
 
   public List<TenantId> tenants() {
-    return List.copyOf(active.keySet());
+    return Stream.concat(active.keySet().stream(), inherited.all().stream()).toList();
   }
 
   public List<QueuedCommit> queued(TenantId id) {
@@ -392,7 +417,9 @@ public final class Rollouts {
 
   /** How many tenants' newest commits are in each step; under no step, those being collected. */
   public Map<Optional<Effect.Phase>, Long> phases() {
-    return active.values().stream()
-        .collect(Collectors.groupingBy(Rollout::phase, Collectors.counting()));
+    return Stream.concat(
+            active.values().stream().map(Rollout::phase),
+            inherited.all().stream().map(_ -> Optional.<Effect.Phase>empty()))
+        .collect(Collectors.groupingBy(phase -> phase, Collectors.counting()));
   }
 }
