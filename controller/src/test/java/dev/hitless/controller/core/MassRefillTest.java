@@ -8,18 +8,26 @@ import dev.hitless.controller.core.event.CallId;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.event.Event;
+import dev.hitless.ledger.store.MemoryStore;
+import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Rule;
+import dev.hitless.policy.Slice;
+import dev.hitless.policy.Stamp;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
+import dev.hitless.policy.Version;
 import dev.hitless.wire.agent.Cabling;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Setting;
 import dev.hitless.wire.peer.Stage;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -40,10 +48,17 @@ class MassRefillTest {
 
   private final Map<TenantId, List<SwitchId>> places = new HashMap<>();
 
-  private Bench loaded(CoreSettings settings) {
+  private static Fabric fabric() {
     var fabric = new Fabric.Builder();
     ALL.forEach(id -> fabric.add(id, 10_000, false));
-    var bench = new Bench(fabric.build(), settings, 0);
+    return fabric.build();
+  }
+
+  private Bench loaded(CoreSettings settings) {
+    return loaded(new Bench(fabric(), settings, 0));
+  }
+
+  private Bench loaded(Bench bench) {
     var random = new Random(1);
     var shuffled = new ArrayList<>(ALL);
     var calls = new ArrayList<CallId>();
@@ -74,12 +89,14 @@ class MassRefillTest {
   }
 
   private static void cutThePower(Bench bench) {
-    for (SwitchId id : ALL) {
-      bench.disconnect(id);
-      bench.agent(id).slices.clear();
-      bench.agent(id).writes.clear();
-      bench.agent(id).saysItIsEmpty = true;
-    }
+    ALL.forEach(id -> cutThePower(bench, id));
+  }
+
+  private static void cutThePower(Bench bench, SwitchId id) {
+    bench.disconnect(id);
+    bench.agent(id).slices.clear();
+    bench.agent(id).writes.clear();
+    bench.agent(id).saysItIsEmpty = true;
   }
 
   private static Bench reboot(Bench bench) {
@@ -145,20 +162,61 @@ class MassRefillTest {
   }
 
   @Test
-  void slowSwitchesAreSentAWindowAndTheRepairsThatAwaitThemCostNothing() {
+  void slowSwitchesAreSentOnlyAWindow() {
     Bench bench = loaded(CoreSettings.DEFAULT);
     ALL.forEach(id -> bench.slowDownWrites(id, 3_000));
     long sent = bench.total(WRITES_SENT);
     reboot(bench).run(2_500);
     assertThat(bench.total(WRITES_SENT) - sent).isBetween(1_000L, SLICES / 3L);
 
+    ALL.forEach(id -> bench.slowDownWrites(id, 0));
+    finish(bench);
+  }
+
+  @Test
+  void soAreSlowSwitchesWithWrongSlicesAndTheRepairsThatAwaitThemCostNothing() {
+    Bench bench = loaded(CoreSettings.DEFAULT);
+    var row = new LiveSlice.Row(new Version(9), Slice.EMPTY);
+    var wrong = new LiveSlice(List.of(row), true, Stamp.NONE);
+    for (SwitchId id : ALL) {
+      bench.agent(id).slices.replaceAll((_, slice) -> wrong);
+      bench.slowDownWrites(id, 5_000);
+      bench.connect(id);
+    }
+    long sent = bench.total(WRITES_SENT);
+    bench.run(4_000);
+    assertThat(bench.total(WRITES_SENT) - sent).isBetween(1_000L, SLICES / 2L);
+
     long advanced = bench.total(ROLLOUTS_ADVANCED);
     administer(bench);
     bench.run(100);
     assertThat(bench.total(ROLLOUTS_ADVANCED)).isEqualTo(advanced);
+  }
 
-    ALL.forEach(id -> bench.slowDownWrites(id, 0));
-    finish(bench);
+  @Test
+  void oneSwitchIsRefilledAtOnceWithoutReadingWhatItsTenantsHaveElsewhere() {
+    var store = new MemoryStore();
+    int[] scans = {0};
+    InvocationHandler counting =
+        (_, method, arguments) -> {
+          scans[0] += method.getName().equals("scan") ? 1 : 0;
+          return method.invoke(store, arguments);
+        };
+    var counted =
+        (Store)
+            Proxy.newProxyInstance(
+                Store.class.getClassLoader(), new Class<?>[] {Store.class}, counting);
+    Bench bench = loaded(new Bench(_ -> counted, fabric(), 1));
+    FakeAgent agent = bench.agent(ALL.getFirst());
+    var before = Map.copyOf(agent.slices);
+    cutThePower(bench, ALL.getFirst());
+    scans[0] = 0;
+
+    bench.connect(ALL.getFirst());
+    bench.runUntil(() -> !agent.slices.isEmpty());
+
+    assertThat(agent.slices).isEqualTo(before);
+    assertThat(scans[0]).isLessThan(before.size() / 10);
   }
 
   @Test

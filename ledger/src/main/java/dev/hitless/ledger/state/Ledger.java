@@ -744,6 +744,14 @@ public final class Ledger {
     return tenants.find(number);
   }
 
+  /**
+   * As {@link #tenant}, but a finished tenant that is not in memory comes with its slice on that
+   * switch alone, and is not kept. So it is good only for saying what that switch should hold.
+   */
+  public Optional<Tenant> tenantAsOn(TenantId id, SwitchId on) {
+    return tenants.findAsOn(id, on);
+  }
+
   public Tenant tenantOrUnborn(TenantId id) {
     return tenants.find(id).orElseGet(() -> Tenant.unborn(id));
   }

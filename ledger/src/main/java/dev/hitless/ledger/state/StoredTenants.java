@@ -44,6 +44,16 @@ record StoredTenants(Store store, Archive archive, Supplier<Fabric> fabric) {
         : Slice.fromBytes(ByteBuffer.wrap(value).position(Integer.BYTES));
   }
 
+  /** A finished tenant, without its slices on other switches. */
+  Optional<Tenant> asOn(TenantId id, SwitchId on) {
+    List<StoredSlice> slice =
+        store.get(Keys.slice(id, on)) instanceof byte[] value
+            ? List.of(decode(on.value(), value))
+            : List.of();
+    return header(id)
+        .map(header -> Tenant.restored(id, header, List.of(policyOf(slice, header)), fabric.get()));
+  }
+
   Policy committed(TenantId id, StoredTenant header) {
     return policyOf(slices(id), header);
   }

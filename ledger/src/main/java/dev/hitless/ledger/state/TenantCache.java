@@ -36,6 +36,10 @@ final class TenantCache {
     maxBytes = stored.store().cacheBytes();
   }
 
+  boolean holds(TenantId id) {
+    return byUse.containsKey(id);
+  }
+
   Optional<Tenant> find(TenantId id) {
     Tenant cached = byUse.get(id);
     if (cached != null) {

@@ -149,6 +149,10 @@ final class Tenants {
     return unfinished != null ? Optional.of(unfinished) : finished.find(id);
   }
 
+  Optional<Tenant> findAsOn(TenantId id, SwitchId on) {
+    return unfinishedByName.containsKey(id) || finished.holds(id) ? find(id) : stored.asOn(id, on);
+  }
+
   Optional<Tenant> find(TenantNumber number) {
     return findUnfinished(number).or(() -> stored.nameOf(number).flatMap(finished::find));
   }

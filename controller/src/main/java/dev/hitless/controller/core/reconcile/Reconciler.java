@@ -5,6 +5,7 @@ import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.reconcile.RepairQueue.Repair;
+import dev.hitless.controller.core.rollout.LoneRepairs;
 import dev.hitless.controller.core.rollout.Rollouts;
 import dev.hitless.controller.core.switches.AgentSessions;
 import dev.hitless.controller.core.switches.SurveyScheduler;
@@ -76,9 +77,10 @@ public final class Reconciler {
   private final RepairQueue repairs;
   private final RepairQueue refills;
   private final RefillGate gate;
+  private final LoneRepairs loneRepairs;
 
   /** Of the tenants that the queues have come to. Only the store has a name by its number. */
-  private final Map<TenantNumber, TenantId> names = new HashMap<>();
+  private final Map<TenantNumber, Optional<TenantId>> names = new HashMap<>();
 
   private long lastFlushMs;
   private long nextCheckMs;
@@ -93,6 +95,7 @@ public final class Reconciler {
     this.sessions = sessions;
     this.out = out;
     this.rollouts = rollouts;
+    loneRepairs = new LoneRepairs(replica, sessions, out, coreSettings);
     gate = new RefillGate(replica, sessions, out);
     repairs =
         new RepairQueue(
@@ -103,7 +106,7 @@ public final class Reconciler {
   }
 
   public int queuedRepairs() {
-    return repairs.size() + refills.size();
+    return repairs.size() + refills.size() + loneRepairs.unanswered();
   }
 
   public int differingSwitches() {
@@ -161,7 +164,7 @@ public final class Reconciler {
           Math.max(1.0, replica.ownedShards().size()) / replica.ledger().ownership().shardCount();
       refills.release(elapsedMs, share);
       repairs.release(elapsedMs, share);
-      if (queuedRepairs() == 0) {
+      if (repairs.size() + refills.size() == 0 && !names.isEmpty()) {
         names.clear();
       }
     }
@@ -302,17 +305,32 @@ public final class Reconciler {
     if (firm) {
       sessions.suspectSlices().onWrong(id, number);
     }
-    queue.add(id, new Repair(number, missing, firm));
+    queue.add(id, new Repair(number, missing, firm, false));
   }
 
-  private Optional<Tenant> find(TenantNumber number) {
-    Optional<Tenant> tenant =
-        Optional.ofNullable(names.get(number))
-            .flatMap(replica.ledger()::tenant)
-            .filter(named -> named.number().equals(number))
-            .or(() -> replica.ledger().tenant(number));
-    tenant.ifPresent(found -> names.put(number, found.id()));
-    return tenant;
+  /**
+   * It may lack its slices on other switches. Reading it whole costs as much as reading six of them
+   * apart, and so is worth it only while most switches are being refilled.
+   */
+  private Optional<Tenant> find(TenantNumber number, SwitchId on) {
+    Ledger ledger = replica.ledger();
+    boolean whole = 2 * refills.switchCount() > ledger.fabric().switches().size();
+    return names
+        .computeIfAbsent(number, ledger::nameOf)
+        .flatMap(name -> whole ? ledger.tenant(name) : ledger.tenantAsOn(name, on))
+        .filter(named -> named.number().equals(number))
+        .or(() -> ledger.tenant(number));
+  }
+
+  /** Only a rollout knows what to try after a failure, and when. */
+  private void rewrite(SwitchId id, Tenant tenant, Repair repair) {
+    if (!repair.missing()
+        || repair.hasFailed()
+        || tenant.isUnfinished()
+        || rollouts.isActive(tenant.id())
+        || !loneRepairs.send(tenant, id, () -> refills.add(id, repair.afterFailure()))) {
+      rollouts.repair(tenant.id(), id, repair.missing());
+    }
   }
 
   /** Returns the number of entries that it sends. */
@@ -322,10 +340,10 @@ public final class Reconciler {
       return 0;
     }
     out.count(CoreCounters.Name.SLICES_SUSPECTED);
-    Optional<Tenant> tenant = find(repair.tenant());
+    Optional<Tenant> tenant = find(repair.tenant(), id);
     if (tenant.isPresent()) {
       LiveSlice.Size size = tenant.get().sliceOn(id).size();
-      rollouts.repair(tenant.get().id(), id, repair.missing());
+      rewrite(id, tenant.get(), repair);
       return 1 + size.rules() + size.attachments();
     }
     unansweredRemovals.merge(id, 1, Integer::sum);

@@ -20,8 +20,8 @@ import java.util.function.ToIntBiFunction;
  *
  * <p>A switch gets its slices in batches, each of which shares a message and a bundle. All switches
  * go through their tenants in the same order, and the one that is furthest behind has the next
- * turn. So a tenant is still in memory when its other switches come to it, and is whole long before
- * the last switch is full. See journal/decisions/refill-in-a-window.md.
+ * turn. So tenants become whole one after another, and the store's block that holds a tenant is
+ * still in memory when its other switches come to it. See journal/decisions/refill-in-a-window.md.
  */
 final class RepairQueue {
   private static final long BURST_MS = 50;
@@ -29,7 +29,7 @@ final class RepairQueue {
   /** A busy controller comes by only so often, and should still keep the rate. */
   private static final long LONGEST_BURST_MS = 200;
 
-  /** Larger batches would spread the switches over more tenants than the ledger's cache holds. */
+  /** Larger batches would spread the switches over more tenants than the store keeps in memory. */
   private static final int SLICES_PER_BATCH = 32;
 
   private static final int ENTRIES_PER_BATCH = 2_000;
@@ -50,7 +50,11 @@ final class RepairQueue {
    * @param firm whether the slice is known to be wrong, so that its being found right later shows
    *     that another write has mended it
    */
-  record Repair(TenantNumber tenant, boolean missing, boolean firm) {}
+  record Repair(TenantNumber tenant, boolean missing, boolean firm, boolean hasFailed) {
+    Repair afterFailure() {
+      return new Repair(tenant, missing, firm, true);
+    }
+  }
 
   /**
    * One switch's repairs. A position counts the passes through all tenants in its upper half, and

@@ -193,6 +193,10 @@ public final class Rollouts {
     return awake.values().stream().anyMatch(rollout -> rollout.mayFlipAcross(switchId));
   }
 
+  public boolean isActive(TenantId id) {
+    return active.containsKey(id);
+  }
+
   /** Writes a slice of a tenant that this controller owns again, at once if nothing hinders it. */
   public void repair(TenantId id, SwitchId switchId, boolean missing) {
     active.computeIfAbsent(id, this::newRollout).repair(switchId, missing);
