@@ -30,6 +30,7 @@ final class ClientRequest<R> {
   private static final long LONGEST_BACKOFF_NANOS = Duration.ofMillis(200).toNanos();
   private static final long CHANGE_WANTED_NANOS = Duration.ofMillis(200).toNanos();
   private static final int HEDGE_SPACING = 3;
+  private static final int TRIES_IN_A_ROW = 3;
 
   private final Payload<R> payload;
   private final Timing timing;
@@ -139,7 +140,7 @@ final class ClientRequest<R> {
       return Optional.empty();
     } else if (healthier) {
       return Optional.of(
-          mayMoveTo(offered) && holdsForAll(ControllerHealth::isDown)
+          (mayMoveTo(offered) || (!moved && isOwner(next))) && holdsForAll(ControllerHealth::isDown)
               ? Grounds.CONFIRMED
               : Grounds.SUSPECTED);
     } else if (offered.state() != State.READY || toldToWait) {
@@ -152,11 +153,22 @@ final class ClientRequest<R> {
         return Optional.of(Grounds.CONFIRMED);
       }
       boolean spaced = attempts.count() == 1 || waitedNanos >= lateNanos * HEDGE_SPACING;
-      boolean onlyBusy = holdsForAll(health -> health.isOnlyBusy(waitedNanos / 1_000_000));
+      boolean onlyBusy =
+          holdsForAll(health -> health.isOnlyBusy(waitedNanos / 1_000_000))
+              || (!isOwner(next) && isAtWorkingOwner());
       return Optional.of(Grounds.LATE)
           .filter(_ -> (spaced && !onlyBusy) || isChangeWanted(nowNanos));
     }
     return Optional.empty();
+  }
+
+  private boolean isOwner(ControllerChannel controllerChannel) {
+    return payload.whole().tenant().filter(controllerChannel::owns).isPresent();
+  }
+
+  /** Then any other controller would only pass a hedge on to where the call is already. */
+  private boolean isAtWorkingOwner() {
+    return waitingOn.stream().anyMatch(each -> isOwner(each) && !each.health().isStalled());
   }
 
   /** A call moves outside the budget only once. */
@@ -269,9 +281,12 @@ final class ClientRequest<R> {
 
   private void retryLater(ControllerChannel controllerChannel, Problem problem) {
     failures++;
-    lastFailedAt = controllerChannel;
     lastProblem = problem;
     toldToWait = problem.getRetryAfterMs() > 0;
+    // Another controller would only pass it on to that owner. The fault may be in its API, though.
+    boolean staysWithOwner =
+        toldToWait && isOwner(controllerChannel) && failures % TRIES_IN_A_ROW != 0;
+    lastFailedAt = staysWithOwner ? null : controllerChannel;
     long waitNanos;
     if (toldToWait) {
       dispatcher.count(Counters.OVERLOAD);

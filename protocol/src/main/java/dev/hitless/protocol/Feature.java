@@ -12,6 +12,9 @@ public enum Feature {
   /** A listener can be a spare, which the leader makes a voter in place of a dead one. */
   SPARES(FormatLevel.NINTH_RELEASE),
 
+  /** A controller sends records while earlier ones are on their way, and they share entries. */
+  CHAINED_PARCELS(FormatLevel.ELEVENTH_RELEASE),
+
   /** A dark switch, or one that an operator names, is isolated until its tables are right. */
   ISOLATION(FormatLevel.EIGHTH_RELEASE),
 
@@ -119,6 +122,12 @@ public enum Feature {
    * Every controller is asked for such a removal, which may not have reached its tenant's owner.
    */
   REMOVALS_SOUGHT_EVERYWHERE(FormatLevel.ELEVENTH_RELEASE),
+
+  /** An edit of the fabric names the links that don't work, and the ledger judges it by those. */
+  RECORDED_DEAD_LINKS(FormatLevel.ELEVENTH_RELEASE),
+
+  /** A restore ends the isolations that only its backup still has. */
+  RESTORED_RETURNS(FormatLevel.ELEVENTH_RELEASE),
 
   /** A commit goes on without an isolated switch, and without a late edge that may lag. */
   LAGGING_EDGES(FormatLevel.EIGHTH_RELEASE),

@@ -16,6 +16,7 @@ import dev.hitless.policy.Policy;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.Feature;
+import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Retention;
 import dev.hitless.wire.ledger.TrailEntry;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** This controller's view of the ledger: what it has applied, and what it has asked of the log. */
 public final class LedgerReplica {
   private static final long SCAN_EVERY_MS = 50;
+  private static final int MAX_RESENT_IN_DOUBT = 4;
   private static final long READ_AGAIN_MS = 1_000;
   private static final long PROBE_EVERY_MS = 500;
   private static final long OUT_OF_TOUCH_MS = 2_500;
@@ -82,8 +84,12 @@ public final class LedgerReplica {
     /** While earlier records are still landing the log is only busy, and a copy would add to it. */
     private boolean isOverdue() {
       long waitMs = ResendDelay.waitMs(attempts, record.getSerializedSize());
-      boolean passed = lastLanded > record.getSequence();
-      return out.nowMs() - (passed ? sentMs : Math.max(sentMs, lastLandedMs)) > waitMs + lagMs();
+      long sinceMs = wasPassed() ? sentMs : Math.max(sentMs, lastLandedMs);
+      return out.nowMs() - sinceMs > waitMs + lagMs();
+    }
+
+    private boolean wasPassed() {
+      return lastLanded > record.getSequence();
     }
   }
 
@@ -91,6 +97,7 @@ public final class LedgerReplica {
   private final long incarnation;
   private final Retention retention;
   private final Outbox out;
+  private final AdminTurns adminTurns = new AdminTurns();
   private final Map<Long, Proposal> proposals = new LinkedHashMap<>();
   private final ClusterClock clocks;
   private final FlipTimes flips = new FlipTimes();
@@ -241,6 +248,11 @@ public final class LedgerReplica {
     return proposal;
   }
 
+  /** Whether an administrative record of that kind should wait for one that keeps losing. */
+  public boolean mustYield(AdminRecord.KindCase kind) {
+    return adminTurns.mustYield(self.value(), kind, out.nowMs());
+  }
+
   /** Out of touch, such records would only pile up, and the commit gets nowhere either. */
   public void enterBegunCommit(TrailEntry begun) {
     if (isInTouch() && ledger().has(Feature.BEGUN_COMMIT_RECORDS)) {
@@ -256,6 +268,9 @@ public final class LedgerReplica {
     Proposal awaited = isOwn ? proposals.get(record.getSequence()) : null;
     Applied applied =
         applyAndTimeFlips(record, awaited == null ? Optional.empty() : awaited.drafted);
+    if (record.hasAdmin()) {
+      adminTurns.onApplied(record, applied instanceof Applied.Stale, out.nowMs());
+    }
     if (isOwn) {
       // Every controller times each tick, and only two are needed.
       if (applied instanceof Applied.Stale && !record.hasTick()) {
@@ -324,11 +339,20 @@ public final class LedgerReplica {
     }
     if (nowMs >= nextRetryScanMs) {
       nextRetryScanMs = nowMs + SCAN_EVERY_MS;
-      for (Proposal proposal : proposals.values()) {
-        if (proposal.isOverdue()) {
-          out.count(CoreCounters.Name.RECORDS_PROPOSED_AGAIN);
-          proposal.send();
-        }
+      proposeAgain();
+    }
+  }
+
+  /**
+   * While no record lands, as during an election, the log most likely still has them all. So only
+   * the newest are sent again. If those then land first, the others are lost, and follow at once.
+   */
+  private void proposeAgain() {
+    List<Proposal> overdue = proposals.values().stream().filter(Proposal::isOverdue).toList();
+    for (int index = 0; index < overdue.size(); index++) {
+      if (overdue.get(index).wasPassed() || index >= overdue.size() - MAX_RESENT_IN_DOUBT) {
+        out.count(CoreCounters.Name.RECORDS_PROPOSED_AGAIN);
+        overdue.get(index).send();
       }
     }
   }

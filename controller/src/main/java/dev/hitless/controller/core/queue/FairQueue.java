@@ -43,6 +43,7 @@ public final class FairQueue {
   public final class Place {
     final TenantId tenant;
     long cost;
+    long waitingSinceMs;
     private final SequencedSet<String> tokens = new LinkedHashSet<>();
     private State state = State.IDLE;
     private TenantQueue tenantQueue = narrow;
@@ -74,6 +75,7 @@ public final class FairQueue {
           takeTurn(asking.getFirst());
         } else {
           state = State.WAITING;
+          waitingSinceMs = out.nowMs();
           out.count(CoreCounters.Name.WAVES_QUEUED);
         }
       }
@@ -151,7 +153,7 @@ public final class FairQueue {
           !isBehind.getAsBoolean()
               || (tenantQueue == wide
                   && tenantQueue.inFlightLimit.size() < (long) WIDE_WINDOWS * window);
-      tenantQueue.inFlightLimit.onWaveEnded(this, out.nowMs(), isCrowded() && mayWiden);
+      tenantQueue.inFlightLimit.onWaveEnded(this, out.nowMs(), isCrowded(), mayWiden);
       stopWaiting();
       state = State.IDLE;
       hold(0);
@@ -180,12 +182,19 @@ public final class FairQueue {
     this.isBehind = isBehind;
     this.out = out;
     this.window = window;
-    narrow = new TenantQueue(window);
-    wide = new TenantQueue(window);
+    narrow = new TenantQueue(InFlightLimit.Kind.NARROW, window);
+    wide = new TenantQueue(InFlightLimit.Kind.WIDE, window);
   }
 
   public Place newPlace(TenantId tenant) {
     return new Place(tenant);
+  }
+
+  /** About how many more small commits would begin at once. */
+  public int roomForCommits() {
+    return narrow.isEmpty()
+        ? (int) Math.ceilDiv(narrow.inFlightLimit.room(out.nowMs()), DeficitRoundRobin.QUANTUM)
+        : 0;
   }
 
   public boolean isUnused() {
@@ -199,11 +208,16 @@ public final class FairQueue {
   public Optional<TenantId> nextTurn() {
     for (TenantQueue tenantQueue : List.of(narrow, wide)) {
       if (!tenantQueue.isEmpty() && tenantQueue.inFlightLimit.hasRoom(out.nowMs())) {
-        TenantQueue.Turn turn = tenantQueue.next();
+        TenantQueue.Turn turn = tenantQueue.next(out.nowMs());
         turn.place().takeTurn(turn.token());
         return Optional.of(turn.place().tenant);
       }
     }
     return Optional.empty();
+  }
+
+  /** Whether there are more small commits than the narrowest window holds. */
+  public boolean hasBacklog() {
+    return !narrow.isEmpty() || narrow.inFlightLimit.isStretched();
   }
 }

@@ -192,6 +192,10 @@ public final class Rollouts {
     return awake.values().stream().anyMatch(rollout -> rollout.mayFlipAcross(switchId));
   }
 
+  public boolean isActive(TenantId id) {
+    return active.containsKey(id);
+  }
+
   /** Writes a slice of a tenant that this controller owns again, at once if nothing hinders it. */
   public void repair(TenantId id, SwitchId switchId, boolean missing) {
     active.computeIfAbsent(id, this::newRollout).repair(switchId, missing);
@@ -338,6 +342,7 @@ public final class Rollouts {
       // One at a time, since only the planning of a wave shows what it costs.
       queue.nextTurn().ifPresent(stirred::add);
     } while (!stirred.isEmpty());
+    sessions.waitingWrites().followQueue(queue.hasBacklog(), nowMs);
     if (active.isEmpty() && !(queue.isUnused() && budgets.areUnused())) {
       throw new IllegalStateException(
           "nothing is under way, yet some of the queue's room is taken");
@@ -404,6 +409,10 @@ public final class Rollouts {
         removals,
         () -> stirred.add(id),
         dueMs -> wakeUps.add(id, dueMs));
+  }
+
+  public int roomForCommits() {
+    return queue.roomForCommits();
   }
 
   public List<TenantId> tenants() {

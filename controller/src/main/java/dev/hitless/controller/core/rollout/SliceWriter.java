@@ -165,7 +165,9 @@ final class SliceWriter {
     for (SliceProgress sliceProgress : targets.values()) {
       if (isDue(sliceProgress)) {
         if (!isAwaited(sliceProgress) && delay.delay(sliceProgress, tenant)) {
-          sessions.waitingWrites().add(sliceProgress.id, onOtherWrite);
+          sessions
+              .waitingWrites()
+              .add(sliceProgress.id, onOtherWrite, sliceProgress.freedEntries());
         } else {
           due.add(sliceProgress);
         }
@@ -513,8 +515,9 @@ final class SliceWriter {
 
   /** No edge stamps anything older. */
   Version stamped() {
+    stamped = stamped.max(tenant.inForce());
     if (stamped.isBefore(tenant.version())) {
-      stamped = raised(stamped, leastOfEdges(edge -> edge.proven().stamp())).max(tenant.inForce());
+      stamped = raised(stamped, leastOfEdges(edge -> edge.proven().stamp()));
     }
     return stamped;
   }
@@ -527,8 +530,9 @@ final class SliceWriter {
   }
 
   Version inForce() {
+    inForce = inForce.max(tenant.inForce());
     if (inForce.isBefore(tenant.version())) {
-      inForce = raised(inForce, leastOfEdges(this::inForceAt)).max(tenant.inForce());
+      inForce = raised(inForce, leastOfEdges(this::inForceAt));
     }
     return inForce;
   }
@@ -559,12 +563,13 @@ final class SliceWriter {
 
   Version collected() {
     Version least = current.oldest().min(stamped());
+    collected = collected.max(tenant.collected());
     if (collected.isBefore(least)) {
       for (SwitchId id : tenant.untidy()) {
         least = least.min(target(id).proven().oldest());
       }
     }
-    collected = raised(collected, least).max(tenant.collected());
+    collected = raised(collected, least);
     return collected;
   }
 

@@ -21,8 +21,14 @@ final class CallLines {
   /** As many as an owner's own queue holds. */
   static final int MAX_CALLS = 6_000;
 
-  /** A tenant's commits that are taken together share a wave, and cost little more than one. */
-  static final int MAX_CALLS_PER_TURN = 32;
+  /**
+   * A tenant's commits that are taken together share a wave, and cost little more than one. A round
+   * may take seconds, and a busy tenant's line must not grow from one to the next.
+   */
+  static final int MAX_COMMITS_PER_TURN = 256;
+
+  /** These share nothing. */
+  private static final int MAX_LOOKUPS_PER_TURN = 32;
 
   /** A token's lookups have a line of their own, since it may poll far more than it commits. */
   record Name(String token, boolean ofLookups) {}
@@ -98,16 +104,28 @@ final class CallLines {
 
   /** The calls of the tenant whose turn it is, in their order; none if no call waits. */
   synchronized List<Runnable> takeTurn() {
-    Map.Entry<Name, Line> first = lines.pollFirstEntry();
-    if (first == null) {
-      return List.of();
+    return lines.isEmpty() ? List.of() : takeTurnOf(lines.firstEntry().getKey());
+  }
+
+  /** The same, but the lines of lookups are passed over, and keep their places. */
+  synchronized List<Runnable> takeTurnOfCommits() {
+    for (Name name : lines.keySet()) {
+      if (!name.ofLookups()) {
+        return takeTurnOf(name);
+      }
     }
-    Line line = first.getValue();
+    return List.of();
+  }
+
+  private List<Runnable> takeTurnOf(Name name) {
+    Line line = Objects.requireNonNull(lines.remove(name));
     Map.Entry<String, TenantLine> served = Objects.requireNonNull(line.tenants.pollFirstEntry());
     SequencedMap<Object, Waiting> calls = served.getValue().calls;
     List<Runnable> taken =
         Stream.generate(calls::pollFirstEntry)
-            .limit(Math.min(calls.size(), MAX_CALLS_PER_TURN))
+            .limit(
+                Math.min(
+                    calls.size(), name.ofLookups() ? MAX_LOOKUPS_PER_TURN : MAX_COMMITS_PER_TURN))
             .map(each -> each.getValue().delivery())
             .toList();
     line.size -= taken.size();
@@ -117,7 +135,7 @@ final class CallLines {
       line.tenants.putLast(served.getKey(), served.getValue());
     }
     if (line.size > 0) {
-      lines.putLast(first.getKey(), line);
+      lines.putLast(name, line);
     }
     return taken;
   }

@@ -18,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The inbox never refuses, because the log's records can't be dropped. It is bounded at each
  * source instead: streams by their windows, and records by the log. New calls wait apart from it,
- * in {@link CallLines}, and a few are taken after each batch.
+ * in {@link CallLines}. After each batch the core gets the commits that it can begin at once, and a
+ * few more calls of any kind.
  */
 public final class CoreLoop implements Executor, AutoCloseable {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -39,11 +41,22 @@ public final class CoreLoop implements Executor, AutoCloseable {
   /** Of new calls, after one batch. What they cost is spent in the flush, so time can't tell. */
   private static final int MAX_TURNS = 32;
 
+  private static final int MAX_CALLS_IN_TURNS = 1_024;
+
   /** While it is behind: enough to let in a token that sends little. */
   private static final int MIN_TURNS = 4;
 
   /** A commit makes some two dozen tasks, so this still lets in more than can be carried out. */
   private static final int TASKS_PER_TURN = 8;
+
+  /** On busy machines batches are long and few, and still the calls must get in. */
+  private static final long NANOS_PER_TURN = TimeUnit.MILLISECONDS.toNanos(4);
+
+  /** Beside those turns. Planning so many takes about as long as the longest batch. */
+  private static final int MAX_COMMITS_TO_BEGIN = 256;
+
+  /** One log entry may hold a whole backlog, whose first writes shouldn't wait for all of it. */
+  private static final long MAX_UNFLUSHED_NANOS = 4 * MAX_BATCH_NANOS;
 
   private static final long LONG_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -217,13 +230,23 @@ public final class CoreLoop implements Executor, AutoCloseable {
       long spentNanos = System.nanoTime() - began;
       task = spentNanos < longest ? inbox.poll(spentNanos < longest / 2) : null;
     }
-    takeNewCalls(behind ? Math.min(MIN_TURNS + tasks / TASKS_PER_TURN, MAX_TURNS) : MAX_TURNS);
+    int room = Math.min(core.roomForCommits(), MAX_COMMITS_TO_BEGIN);
+    takeTurns(room, room, newCalls::takeTurnOfCommits);
+    long sinceTurnsNanos = System.nanoTime() - began + lastFlushNanos;
+    long earned = MIN_TURNS + tasks / TASKS_PER_TURN + sinceTurnsNanos / NANOS_PER_TURN;
+    int turns = behind ? (int) Math.min(earned, MAX_TURNS) : MAX_TURNS;
+    takeTurns(turns, MAX_CALLS_IN_TURNS, newCalls::takeTurn);
     flush();
   }
 
-  private void takeNewCalls(int turns) {
-    for (int turn = 0; turn < turns && newCalls.size() > 0; turn++) {
-      newCalls.takeTurn().forEach(Runnable::run);
+  private void takeTurns(int maxTurns, int maxCalls, Supplier<List<Runnable>> nextTurn) {
+    for (int turns = 0, calls = 0; turns < maxTurns && calls < maxCalls; turns++) {
+      List<Runnable> turn = newCalls.size() == 0 ? List.of() : nextTurn.get();
+      if (turn.isEmpty()) {
+        return;
+      }
+      turn.forEach(Runnable::run);
+      calls += turn.size();
     }
   }
 
@@ -233,7 +256,8 @@ public final class CoreLoop implements Executor, AutoCloseable {
    */
   public void flushIfLate(boolean restIsLong) {
     long spentNanos = System.nanoTime() - unflushedSinceNanos;
-    if (!behind && (restIsLong || spentNanos >= Math.max(LONG_TASK_NANOS, lastFlushNanos))) {
+    long lateNanos = Math.max(behind ? MAX_UNFLUSHED_NANOS : LONG_TASK_NANOS, lastFlushNanos);
+    if ((!behind && restIsLong) || spentNanos >= lateNanos) {
       flush();
     }
   }

@@ -29,15 +29,41 @@ class CallLinesTest {
 
   @Test
   void aTenantsCallsGoTogetherAndInOrderButNotAllBeforeAnotherTenants() {
-    List<String> many = IntStream.range(0, 100).mapToObj(number -> "busy" + number).toList();
+    List<String> many = IntStream.range(0, 800).mapToObj(number -> "busy" + number).toList();
     many.forEach(id -> offer(FLOOD, "busy", id));
     offer(FLOOD, "acme", "calm");
 
     takeTurns(5);
 
-    assertThat(delivered.indexOf("calm")).isEqualTo(CallLines.MAX_CALLS_PER_TURN);
+    assertThat(delivered.indexOf("calm")).isEqualTo(CallLines.MAX_COMMITS_PER_TURN);
     assertThat(delivered).filteredOn(id -> id.startsWith("busy")).isEqualTo(many);
     assertThat(lines.size()).isZero();
+  }
+
+  @Test
+  void aBusyTenantKeepsUpWithARoundThatTakesSeconds() {
+    for (int round = 0; round < 10; round++) {
+      for (int number = 0; number < 1_000; number++) {
+        nowNanos += 2_000_000;
+        String id = round + "/" + number;
+        assertThat(offer(FLOOD, number % 10 == 0 ? "busy" : id, id)).isTrue();
+      }
+      takeTurns(901);
+    }
+
+    assertThat(lines.size()).isZero();
+  }
+
+  @Test
+  void extraTurnsForCommitsGoRoundTheTokensAndCostNoLookupItsPlace() {
+    offer(POLLS, "t0", "poll");
+    IntStream.range(0, 3).forEach(number -> offer(FLOOD, "t" + number, "commit" + number));
+    offer(QUIET, "acme", "quiet");
+
+    IntStream.range(0, 3).forEach(_ -> lines.takeTurnOfCommits().forEach(Runnable::run));
+    takeTurns(1);
+
+    assertThat(delivered).containsExactly("commit0", "quiet", "commit1", "poll");
   }
 
   @Test
