@@ -1,6 +1,7 @@
 package dev.hitless.ledger.raft;
 
 import dev.hitless.ledger.gate.LogPosition;
+import dev.hitless.ledger.store.PageCache;
 import dev.hitless.ledger.store.RocksStore;
 import java.io.File;
 import java.io.IOException;
@@ -118,6 +119,7 @@ final class SnapshotStore implements StateMachineStorage {
     if (source != null) {
       inspect(source).close();
       Folders.linkStore(source.folder(), live);
+      PageCache.beginLoading(live);
     }
     return RocksStore.open(live);
   }
