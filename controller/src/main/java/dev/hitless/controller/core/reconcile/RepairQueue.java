@@ -41,7 +41,7 @@ final class RepairQueue {
   private static final int MIN_SLICES_PER_FLUSH = 256;
 
   /** Where other work makes flushes rare, each begins more, up to a limit. */
-  private static final int SLICES_PER_MS = 8;
+  private static final int SLICES_PER_MS = 4;
 
   private static final int MAX_SLICES_PER_FLUSH = 1_024;
   private static final int BLOCKED_CHECKED_PER_FLUSH = 64;
