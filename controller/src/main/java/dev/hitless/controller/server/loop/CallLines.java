@@ -1,5 +1,10 @@
 package dev.hitless.controller.server.loop;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.hitless.wire.api.CommitPhase;
+import dev.hitless.wire.api.QueuedCommit;
+import dev.hitless.wire.peer.Call;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,7 +38,7 @@ final class CallLines {
   /** A token's lookups have a line of their own, since it may poll far more than it commits. */
   record Name(String token, boolean ofLookups) {}
 
-  private record Waiting(Runnable delivery, long sinceNanos) {}
+  private record Waiting(Call call, Runnable delivery, long sinceNanos) {}
 
   private static final class TenantLine {
     final SequencedMap<Object, Waiting> calls = new LinkedHashMap<>();
@@ -67,7 +72,8 @@ final class CallLines {
    *
    * @param identity a call that equals a waiting one in this is a repeat, and takes no place
    */
-  synchronized boolean offer(Name name, String tenant, Object identity, Runnable delivery) {
+  synchronized boolean offer(Name name, Call call, Object identity, Runnable delivery) {
+    String tenant = call.getTenant();
     long nowNanos = nanoTime.getAsLong();
     Line line = lines.get(name);
     TenantLine own = line == null ? null : line.tenants.get(tenant);
@@ -84,7 +90,7 @@ final class CallLines {
     line.tenants
         .computeIfAbsent(tenant, _ -> new TenantLine(nowNanos))
         .calls
-        .put(identity, new Waiting(delivery, nowNanos));
+        .put(identity, new Waiting(call, delivery, nowNanos));
     line.size++;
     size = size + 1;
     return true;
@@ -138,6 +144,35 @@ final class CallLines {
       lines.putLast(name, line);
     }
     return taken;
+  }
+
+  /** The commits that wait and have brought their change. Some may have their outcome already. */
+  List<QueuedCommit> commits() {
+    long nowNanos = nanoTime.getAsLong();
+    return inLinesOfCommits().stream()
+        .filter(each -> each.call().getKind() == Call.Kind.COMMIT && !each.call().getById())
+        .map(each -> describe(each.call(), NANOSECONDS.toMillis(nowNanos - each.sinceNanos())))
+        .toList();
+  }
+
+  private synchronized List<Waiting> inLinesOfCommits() {
+    return lines.entrySet().stream()
+        .filter(line -> !line.getKey().ofLookups())
+        .flatMap(line -> line.getValue().tenants.values().stream())
+        .flatMap(tenant -> tenant.calls.values().stream())
+        .toList();
+  }
+
+  private static QueuedCommit describe(Call call, long waitedMs) {
+    long leftMs = Integer.toUnsignedLong(call.getTimeoutMs()) - waitedMs;
+    return QueuedCommit.newBuilder()
+        .setTenant(call.getTenant())
+        .setRequestId(call.getRequestId())
+        .setToken(call.getProvenance().getAuthor())
+        .setPhase(CommitPhase.RECEIVING)
+        .setAgeMs((int) (call.getTimeoutUsedMs() + waitedMs))
+        .setRemainingMs(Math.clamp(leftMs, 0, Integer.MAX_VALUE))
+        .build();
   }
 
   int size() {

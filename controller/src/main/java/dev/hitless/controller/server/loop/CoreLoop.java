@@ -8,6 +8,7 @@ import dev.hitless.controller.core.health.CoreProgress;
 import dev.hitless.controller.core.queue.CallMemoryPool;
 import dev.hitless.controller.server.api.AgreedTime;
 import dev.hitless.ledger.state.ReadAhead;
+import dev.hitless.wire.api.QueuedCommit;
 import dev.hitless.wire.peer.Call;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -120,7 +121,7 @@ public final class CoreLoop implements Executor, AutoCloseable {
     }
     boolean isLookup = call.getKind() != Call.Kind.COMMIT && call.getKind() != Call.Kind.VALIDATE;
     var line = new CallLines.Name(CallMemoryPool.tokenOf(call), isLookup);
-    boolean isTaken = newCalls.offer(line, call.getTenant(), identity, delivery);
+    boolean isTaken = newCalls.offer(line, call, identity, delivery);
     // An idle deciding thread would get there first.
     if (isTaken && backlog() > 1) {
       callReadAhead.offer(call);
@@ -132,6 +133,10 @@ public final class CoreLoop implements Executor, AutoCloseable {
   /** Whenever the core has a new ledger. */
   public void readCallsAhead(ReadAhead ledger) {
     callReadAhead.follow(ledger);
+  }
+
+  List<QueuedCommit> commitsInLines() {
+    return newCalls.commits();
   }
 
   /** Whether a commit of that token would wait too long, whichever its tenant is. */

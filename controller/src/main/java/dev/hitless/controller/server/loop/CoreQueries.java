@@ -11,8 +11,10 @@ import dev.hitless.controller.server.api.AgreedTime;
 import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.ledger.raft.ReplicatedLog;
 import dev.hitless.ledger.state.Ledger;
+import dev.hitless.wire.api.QueuedCommit;
 import dev.hitless.wire.peer.Answer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -53,6 +55,11 @@ public final class CoreQueries {
   /** Whether that token's commits wait so long that the next is not worth reading. */
   public boolean isCrowdedBy(Principal caller) {
     return coreLoop.isCrowdedBy(caller.isInLedger() ? caller.tokenKey() : caller.name());
+  }
+
+  /** Those that the core has yet to take. A query that follows finds any that it has taken. */
+  public List<QueuedCommit> commitsInLines() {
+    return coreLoop.commitsInLines();
   }
 
   /** That reading of {@link System#nanoTime} on the core's stopwatch. */

@@ -4,6 +4,8 @@ import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.server.access.Principal;
 import dev.hitless.controller.server.loop.CoreQueries;
 import dev.hitless.ledger.state.Archive;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.state.Ownership;
 import dev.hitless.policy.TenantId;
 import dev.hitless.wire.api.QueuePage;
 import dev.hitless.wire.api.QueuedCommit;
@@ -16,7 +18,10 @@ import java.util.Queue;
 import java.util.TreeSet;
 import java.util.stream.Gatherers;
 
-/** Lists the undecided commits of this controller's tenants, a few at a time between its work. */
+/**
+ * Lists the undecided commits of this controller's tenants, and those in its lines of new calls, a
+ * few at a time between its work.
+ */
 record LocalQueueListing(CoreQueries coreQueries) {
   static final Comparator<QueuedCommit> ORDER =
       Comparator.comparing(QueuedCommit::getTenant).thenComparing(QueuedCommit::getRequestId);
@@ -24,6 +29,8 @@ record LocalQueueListing(CoreQueries coreQueries) {
   private static final int MAX_STEPS_AT_ONCE = 500;
 
   QueuePage list(QueueQuery query) {
+    // First, so that one which the core takes meanwhile is found there.
+    List<QueuedCommit> inLines = coreQueries.commitsInLines();
     var tenants = new ArrayDeque<TenantId>();
     coreQueries.peek(Controller::activeTenants).stream()
         .filter(id -> isWanted(id.value(), query))
@@ -37,32 +44,40 @@ record LocalQueueListing(CoreQueries coreQueries) {
           .limit(query.getLimit() - page.getCommitsCount())
           .forEach(page::addCommits);
     }
+    page.addAllCommits(firstUndecided(inLines, query));
     if (query.getBetweenOwners()) {
       // Afterwards, so that a wave which was handed over meanwhile is found in the ledger.
-      page.addAllCommits(betweenOwners(query));
+      coreQueries.catchUp();
+      page.addAllCommits(firstUndecided(coreQueries.peek(Controller::outlivingOwners), query));
     }
     return page.build();
   }
 
-  private List<QueuedCommit> betweenOwners(QueueQuery query) {
-    coreQueries.catchUp();
+  private List<QueuedCommit> firstUndecided(List<QueuedCommit> commits, QueueQuery query) {
     var candidates = new TreeSet<>(ORDER);
-    coreQueries.peek(Controller::outlivingOwners).stream()
-        .filter(commit -> isWanted(commit, query))
-        .forEach(candidates::add);
+    commits.stream().filter(commit -> isWanted(commit, query)).forEach(candidates::add);
     return candidates.stream()
         .gather(Gatherers.windowFixed(MAX_STEPS_AT_ONCE))
-        .flatMap(
-            some -> coreQueries.peek(core -> undecided(core.ledger().archive(), some)).stream())
+        .flatMap(some -> coreQueries.peek(core -> undecided(core.ledger(), some)).stream())
         .limit(query.getLimit())
         .toList();
   }
 
-  private static List<QueuedCommit> undecided(Archive archive, List<QueuedCommit> commits) {
+  private static List<QueuedCommit> undecided(Ledger ledger, List<QueuedCommit> commits) {
+    Archive archive = ledger.archive();
     return commits.stream()
         .filter(
             each -> archive.outcome(new TenantId(each.getTenant()), each.getRequestId()).isEmpty())
+        .map(each -> withOwner(each, ledger.ownership()))
         .toList();
+  }
+
+  private static QueuedCommit withOwner(QueuedCommit commit, Ownership ownership) {
+    if (ownership.shardCount() == 0) {
+      return commit;
+    }
+    int shard = ownership.shardOf(new TenantId(commit.getTenant()));
+    return commit.toBuilder().setOwner(ownership.owners().get(shard).value()).build();
   }
 
   private static boolean isWanted(QueuedCommit commit, QueueQuery query) {

@@ -18,6 +18,8 @@ import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.QueueQuery;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.Gatherers;
@@ -42,17 +44,19 @@ record QueueHandler(CoreQueries coreQueries, PeerQueryClient peerQueryClient) {
     }
     int size = Paging.size(request.getPageSize(), USUAL_PAGE_SIZE, MAX_PAGE_SIZE);
     QueueQuery query = wanted.setLimit(size + 1).build();
-    // In the middle of a handover two controllers may both have a commit.
-    var commits = new TreeSet<>(LocalQueueListing.ORDER);
-    commits.addAll(new LocalQueueListing(coreQueries).list(query).getCommitsList());
+    var found = new ArrayList<>(new LocalQueueListing(coreQueries).list(query).getCommitsList());
     var page = QueuePage.newBuilder();
     peerQueryClient
         .askAll(peer -> peer.listQueue(query))
         .forEach(
             (id, answer) ->
                 answer.ifPresentOrElse(
-                    theirs -> commits.addAll(theirs.getCommitsList()),
+                    theirs -> found.addAll(theirs.getCommitsList()),
                     () -> page.addUnreachableControllers(id.value())));
+    // A commit is found twice if it was repeated, or during a handover. The furthest counts.
+    found.sort(Comparator.comparingInt(QueuedCommit::getPhaseValue).reversed());
+    var commits = new TreeSet<>(LocalQueueListing.ORDER);
+    commits.addAll(found);
     commits.stream().limit(size).forEach(page::addCommits);
     page.getCommitsBuilderList().stream()
         .filter(QueuedCommit.Builder::hasHeldFor)

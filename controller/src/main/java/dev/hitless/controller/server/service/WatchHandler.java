@@ -7,15 +7,20 @@ import dev.hitless.controller.server.api.SingleFlight;
 import dev.hitless.controller.server.loop.CoreQueries;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.RecentCommits;
+import dev.hitless.wire.api.VersionInfo;
 import dev.hitless.wire.api.WatchBatch;
 import dev.hitless.wire.api.WatchRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Long polls for commits. The cursor counts the cluster's commits, so any controller takes it. */
 final class WatchHandler {
@@ -52,11 +57,22 @@ final class WatchHandler {
       return through - commits.size();
     }
 
-    List<RecentCommits.Made> batchAfter(long cursor) {
-      int from = (int) Math.min(cursor - forgotten(), commits.size());
-      return commits.subList(from, Math.min(commits.size(), from + LARGEST_BATCH));
+    List<Numbered> batchAfter(long cursor) {
+      return LongStream.rangeClosed(cursor + 1, Math.min(through, cursor + LARGEST_BATCH))
+          .mapToObj(this::numbered)
+          .toList();
+    }
+
+    Stream<Numbered> newestFirst() {
+      return LongStream.range(0, commits.size()).mapToObj(back -> numbered(through - back));
+    }
+
+    private Numbered numbered(long number) {
+      return new Numbered(history, number, commits.get((int) (number - forgotten() - 1)));
     }
   }
+
+  private record Numbered(String history, long number, RecentCommits.Made made) {}
 
   private final CoreQueries coreQueries;
   private final BooleanSupplier ready;
@@ -65,6 +81,8 @@ final class WatchHandler {
   private Look shared = new Look(List.of(), 0, "");
   private long sharedAtNanos = System.nanoTime() - LOOK_TIMEOUT.toNanos();
   private final AtomicInteger pausing = new AtomicInteger();
+  private final SharedDescriptions<Numbered> descriptions =
+      new SharedDescriptions<>(LargeResponseLimit::awaitTurn);
 
   WatchHandler(CoreQueries coreQueries, BooleanSupplier ready) {
     this.coreQueries = coreQueries;
@@ -75,8 +93,8 @@ final class WatchHandler {
   WatchBatch watch(Principal caller, WatchRequest request) {
     Look look = CoreQueries.await(current.next(), LOOK_TIMEOUT);
     if (request.getCursor().isEmpty()) {
-      List<RecentCommits.Made> newestFirst =
-          look.commits.reversed().stream()
+      List<Numbered> newestFirst =
+          look.newestFirst()
               .filter(each -> isFor(caller, request, each))
               .limit(FIRST_BATCH)
               .toList();
@@ -93,9 +111,9 @@ final class WatchHandler {
     while (true) {
       boolean missedSome = cursor < look.forgotten();
       cursor = Math.max(cursor, look.forgotten());
-      List<RecentCommits.Made> commits = look.batchAfter(cursor);
+      List<Numbered> commits = look.batchAfter(cursor);
       cursor += commits.size();
-      List<RecentCommits.Made> visible =
+      List<Numbered> visible =
           commits.stream().filter(each -> isFor(caller, request, each)).toList();
       if (missedSome
           || !visible.isEmpty()
@@ -113,28 +131,29 @@ final class WatchHandler {
     }
   }
 
-  private static boolean isFor(Principal caller, WatchRequest request, RecentCommits.Made commit) {
-    String tenant = commit.tenant().value();
+  private static boolean isFor(Principal caller, WatchRequest request, Numbered commit) {
+    String tenant = commit.made().tenant().value();
     return (request.getTenant().isEmpty() || request.getTenant().equals(tenant))
         && caller.sees(tenant);
   }
 
-  /** Only those with a turn ask the deciding thread, so few do at a time. */
-  private WatchBatch.Builder describe(List<RecentCommits.Made> commits) {
-    var batch = WatchBatch.newBuilder();
-    if (!commits.isEmpty()) {
+  private WatchBatch.Builder describe(List<Numbered> commits) {
+    if (commits.size() > FIRST_BATCH) {
       LargeResponseLimit.awaitTurn();
-      List<TenantView> views =
-          coreQueries.peek(
-              core ->
-                  commits.stream()
-                      .map(each -> TenantView.of(core.ledger(), each.tenant()))
-                      .toList());
-      for (int i = 0; i < commits.size(); i++) {
-        views.get(i).describe(commits.get(i).version()).ifPresent(batch::addCommits);
-      }
     }
-    return batch;
+    return WatchBatch.newBuilder().addAllCommits(descriptions.of(commits, this::describeAnew));
+  }
+
+  private List<Optional<VersionInfo>> describeAnew(List<Numbered> commits) {
+    List<TenantView> views =
+        coreQueries.peek(
+            core ->
+                commits.stream()
+                    .map(each -> TenantView.of(core.ledger(), each.made().tenant()))
+                    .toList());
+    return IntStream.range(0, commits.size())
+        .mapToObj(index -> views.get(index).describe(commits.get(index).made().version()))
+        .toList();
   }
 
   /** A millisecond for each who waits, so that a few hear soon and many cost no more wake-ups. */

@@ -2,6 +2,7 @@ package dev.hitless.controller.server.loop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.wire.peer.Call;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -108,7 +109,8 @@ class CallLinesTest {
   }
 
   private boolean offer(CallLines.Name line, String tenant, String id) {
-    return lines.offer(line, tenant, id, () -> delivered.add(id));
+    return lines.offer(
+        line, Call.newBuilder().setTenant(tenant).build(), id, () -> delivered.add(id));
   }
 
   private void takeTurns(int turns) {
