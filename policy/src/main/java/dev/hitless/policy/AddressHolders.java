@@ -1,10 +1,13 @@
 package dev.hitless.policy;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -30,10 +33,40 @@ public final class AddressHolders {
 
   private final NavigableMap<Prefix, List<Holder>> holders = new TreeMap<>();
   private final NavigableSet<Prefix> taken = new TreeSet<>();
+  private final NavigableSet<Prefix> givenUp = new TreeSet<>();
+  private final NavigableSet<Prefix> gained = new TreeSet<>();
   private boolean anyWasGivenUp;
+
+  /** The policy whose attachments without addresses count as holders of what they are sent. */
+  private Policy unaddressed = Policy.NONE;
 
   public AddressHolders(Policy policy) {
     policy.edges().forEach(on -> add(on, policy.sliceOn(on)));
+  }
+
+  /** The same, where an attachment that only spells its addresses out is no new holder of them. */
+  public static AddressHolders knowingTheUnaddressed(Policy policy) {
+    var holders = new AddressHolders(policy);
+    holders.unaddressed = policy;
+    return holders;
+  }
+
+  /** The addresses whose holders on one switch differ between what it stamps and what it will. */
+  public static NavigableSet<Prefix> changedByRestore(LiveSlice held, LiveSlice next) {
+    Slice restored = next.openEnded() ? next.rows().getLast().slice() : Slice.EMPTY;
+    Slice lost = held.seenBy(held.stamp());
+    var here = new SwitchId("here");
+    var holders = new AddressHolders(Policy.NONE);
+    holders.add(here, lost);
+    holders.follow(Map.of(here, Edit.between(lost, restored)));
+    holders.givenUp.addAll(holders.gained);
+    return holders.givenUp;
+  }
+
+  /** Counts those prefixes as taken, without the longer ones that have holders of their own. */
+  public AddressHolders taking(NavigableSet<Prefix> prefixes) {
+    prefixes.forEach(prefix -> take(prefix, prefixes));
+    return this;
   }
 
   /** Follows those exact edits. */
@@ -46,18 +79,58 @@ public final class AddressHolders {
         }
       }
     }
+    Set<Prefix> named = before.keySet().stream().filter(holders::containsKey).collect(toSet());
     edits.forEach((on, edit) -> remove(on, edit.delete()));
     edits.forEach((on, edit) -> add(on, edit.put()));
     before.forEach(
         (prefix, old) -> {
           List<Holder> next = holdersOf(prefix);
-          if (old.stream().noneMatch(one -> next.stream().anyMatch(one::isSameAs))) {
+          boolean stays =
+              old.isEmpty()
+                  ? next.stream().anyMatch(one -> hadUnnamed(one, prefix, edits))
+                  : old.stream().anyMatch(one -> next.stream().anyMatch(one::isSameAs));
+          if (!stays) {
             anyWasGivenUp |= !old.isEmpty();
+            if (named.contains(prefix)) {
+              givenUp.add(prefix);
+            }
+            if (holders.containsKey(prefix)) {
+              gained.add(prefix);
+            }
             if (!next.isEmpty()) {
               take(prefix, before.navigableKeySet());
             }
           }
         });
+  }
+
+  /** Whether it was there without addresses, and the rules already delivered those to it. */
+  private boolean hadUnnamed(Holder holder, Prefix prefix, Map<SwitchId, Edit> edits) {
+    Attachment now = holder.attachment;
+    Slice first = unaddressed.sliceOn(holder.on);
+    return first.attachmentAt(now.port(), now.vlan()).orElse(null) instanceof Attachment old
+        && old.addressing().addresses().isEmpty()
+        && edits.get(holder.on) instanceof Edit edit
+        && edit.delete().contains(old)
+        && holder.isSameAs(new Holder(holder.on, old))
+        && first.rules().stream()
+            .anyMatch(
+                rule ->
+                    rule.action() instanceof Action.Output to
+                        && to.delivers()
+                        && to.port() == now.port()
+                        && to.vlan() == now.vlan()
+                        && rule.match().ipDst().contains(prefix));
+  }
+
+  /** The prefixes that an attachment has named, and that are no longer its. */
+  public List<Prefix> givenUp() {
+    return List.copyOf(givenUp);
+  }
+
+  /** The prefixes that an attachment now names, and that were not its before. */
+  public List<Prefix> gained() {
+    return List.copyOf(gained);
   }
 
   /** The addresses that have got a new holder, or their first. Some may lie within others. */

@@ -106,6 +106,9 @@ public enum Feature {
   /** The tables themselves stop serving a named interface's number once its row is replaced. */
   SEALED_INTERFACES(FormatLevel.TENTH_RELEASE),
 
+  /** So they do at a numbered port, and a port's entries leave a packet its version. */
+  SEALED_NUMBERS(FormatLevel.ELEVENTH_RELEASE),
+
   /** A commit that waits for an attachment has only its holder's old versions drained. */
   NAMED_HOLDERS(FormatLevel.EIGHTH_RELEASE),
 
@@ -153,6 +156,12 @@ public enum Feature {
 
   /** Every edge forgets the connections of an address that has got a new holder. */
   TAKEN_ADDRESSES(FormatLevel.TENTH_RELEASE),
+
+  /**
+   * No edge learns a connection from an address's former holder, and an attachment that only spells
+   * its addresses out is no new holder.
+   */
+  FORMER_HOLDERS(FormatLevel.ELEVENTH_RELEASE),
 
   /** A TCP segment with SYN and without ACK is never a reply. */
   OPENINGS_ARE_REQUESTS(FormatLevel.TENTH_RELEASE),

@@ -74,6 +74,7 @@ final class DriftRepair {
   private final InstalledRoutes routes;
   private final LearnedMacs macs;
   private final EntryForms forms;
+  private final FormerHolders formerHolders = new FormerHolders();
   private final EntryHold hold;
   private final BitSet due = new BitSet();
 
@@ -214,6 +215,7 @@ final class DriftRepair {
     cablingChecks.recall(fixtures);
     routes.recall(fixtures);
     forms.recall(fixtures);
+    formerHolders.recall(fixtures);
     ports.recall(fixtures);
     macs.recall(fixtures);
     ports.follow(fixtures(), level);
@@ -270,7 +272,7 @@ final class DriftRepair {
       fixtures = BaseFlows.droppingSecondTags(CacheKeyEntry.addTo(fixtures));
     }
     fixtures = settings == null ? fixtures : settings.guards().addTo(fixtures, ipv6);
-    fixtures = forms.addTo(macs.addTo(fixtures), ipv6);
+    fixtures = formerHolders.addTo(forms.addTo(macs.addTo(fixtures), ipv6));
     if (level != NO_LEVEL) {
       fixtures = ipv6.addTo(fixtures);
     }
@@ -281,6 +283,10 @@ final class DriftRepair {
 
   List<Flow> trackerFixtures() {
     return forms.trackerFixtures(ipv6);
+  }
+
+  FormerHolders formerHolders() {
+    return formerHolders;
   }
 
   EntryForms forms() {

@@ -82,6 +82,10 @@ final class EdgePorts {
   private boolean mustRead;
   private boolean wentLast;
   private int level;
+
+  /** As {@link Feature#SEALED_NUMBERS}. Until the first survey, the tables tell. */
+  private boolean sealsAll;
+
   private Set<Integer> linkPorts = Set.of();
 
   /**
@@ -129,6 +133,7 @@ final class EdgePorts {
   void follow(List<Flow> otherFixtures, int formatLevel) {
     if (hasInterfaces) {
       level = formatLevel;
+      sealsAll |= Feature.SEALED_NUMBERS.isOnAt(level);
       linkPorts = PortEntries.reservedBy(otherFixtures);
       decidedFor = null;
     }
@@ -137,6 +142,7 @@ final class EdgePorts {
   /** These are the fixtures that an agent has found, or remembers. */
   void recall(List<Flow> fixtures) {
     PortEntries.divertedAmong(fixtures).forEach(this::doubt);
+    sealsAll |= PortEntries.areOfLevel14(fixtures);
     foundClosed = PortEntries.closedAmong(fixtures);
     foundBarred = PortEntries.doubtedAmong(fixtures);
   }
@@ -318,10 +324,10 @@ final class EdgePorts {
               serving.stream().map(BridgeInterface::number).toList(),
               serving.stream().anyMatch(each -> each.role() == BridgeInterface.Role.BALANCED),
               bindings.takesPackets(port),
-              bindings.isSealed(port)));
+              bindings.isSealed(port) && (sealsAll || bindings.isNamed(port))));
     }
     var all = new ArrayList<>(entries);
-    all.addAll(PortEntries.of(routes));
+    all.addAll(PortEntries.of(routes, sealsAll));
     barred.forEach(place -> all.add(PortEntries.barring(place)));
     for (Attachment place : bars.attachments()) {
       if (routes.get(place.port()) instanceof PortEntries.Route route) {
@@ -538,7 +544,7 @@ final class EdgePorts {
             .with(wanted, numbered, bindings, arrivals, this::servedTenantsAt, level)
             .withPastsSince(stored, numbered, bindings, tables::hasUntagged, newestMark);
     pinChanges = bindings.pinChanges();
-    sealChanges = bindings.sealChanges(known.interfaces());
+    sealChanges = bindings.sealChanges(known.interfaces(), sealsAll);
     missing = new TreeSet<>(numbered);
     missing.removeIf(port -> !bindings.serving(port).isEmpty());
     releases.forgetUnless(missing::contains);

@@ -17,6 +17,7 @@ import dev.hitless.agent.core.tables.Zones;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.OpenFlowError;
+import dev.hitless.policy.AddressHolders;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Entry;
 import dev.hitless.policy.Epoch;
@@ -71,6 +72,7 @@ final class OrderBatch {
   private final Set<Integer> written = new HashSet<>();
   private final List<TenantNumber> staleInCache = new ArrayList<>();
   private final List<Zones.Use> newZones = new ArrayList<>();
+  private final List<Runnable> whenUndone = new ArrayList<>();
   private final List<StaleConnections> staleConnections = new ArrayList<>();
   private final BatchCounts batchCounts = new BatchCounts();
   private Optional<StagedWriteSplitter> staging = Optional.empty();
@@ -166,6 +168,7 @@ final class OrderBatch {
 
   void undo() {
     tables.setMark(markBefore);
+    whenUndone.forEach(Runnable::run);
     replaced.reversed().forEach(change -> tables.put(change.tenant(), change.old()));
   }
 
@@ -288,8 +291,21 @@ final class OrderBatch {
         newZones.add(new Zones.Use(next.zone(), tenant));
       }
     }
+    followFormerHolders(write, next);
     whenApplied.add(() -> driftRepair.ports().onWritten(held, next, write));
-    return ReportBuilder.written();
+    return write.getKeepStamp()
+        ? ReportBuilder.written(AddressHolders.changedByRestore(held.serving(), next.live()))
+        : ReportBuilder.written();
+  }
+
+  private void followFormerHolders(Write write, InstalledSlice next) {
+    FormerHolders holders = driftRepair.formerHolders();
+    List<Flow> before = holders.of(write.getTenant());
+    List<Flow> after = holders.after(write, next);
+    if (!after.equals(before)) {
+      holders.set(write.getTenant(), after).addTo(bundle);
+      whenUndone.add(() -> holders.set(write.getTenant(), before));
+    }
   }
 
   /** What is committed is written whatever becomes of its packets, and so is a rollback. */

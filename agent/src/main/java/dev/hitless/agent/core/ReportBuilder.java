@@ -6,6 +6,7 @@ import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.policy.Epoch;
+import dev.hitless.policy.Prefix;
 import dev.hitless.protocol.DigestKeys;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.Release;
@@ -23,6 +24,7 @@ import dev.hitless.wire.agent.SliceList;
 import dev.hitless.wire.agent.Survey;
 import dev.hitless.wire.agent.Surveyed;
 import dev.hitless.wire.agent.Written;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -67,6 +69,11 @@ final class ReportBuilder {
 
   static Report.Builder written() {
     return Report.newBuilder().setWritten(Written.getDefaultInstance());
+  }
+
+  static Report.Builder written(Collection<Prefix> changingHands) {
+    var addresses = changingHands.stream().map(Prefix::toShortString).toList();
+    return Report.newBuilder().setWritten(Written.newBuilder().addAllChangingHands(addresses));
   }
 
   static Report.Builder declined(Declined.Cause cause, String detail) {

@@ -1,5 +1,6 @@
 package dev.hitless.controller.core;
 
+import dev.hitless.policy.AddressHolders;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.RouteTable;
@@ -176,7 +177,11 @@ final class FakeAgent {
                 return;
               }
               slices.compute(write.getTenant(), (_, _) -> slice.isAbsent() ? null : slice);
-              report.setWritten(Written.getDefaultInstance());
+              Written.Builder written = report.getWrittenBuilder();
+              if (write.getKeepStamp() && before != null) {
+                AddressHolders.changedByRestore(before, slice)
+                    .forEach(each -> written.addChangingHands(each.toShortString()));
+              }
             },
             () -> report.setDeclined(Declined.newBuilder().setCause(Declined.Cause.MISMATCH)));
   }

@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Ledger;
+import dev.hitless.policy.Addressing;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.Stamp;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.agent.Mark;
+import dev.hitless.wire.agent.TakenAddresses;
+import dev.hitless.wire.agent.Write;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Resume;
 import dev.hitless.wire.peer.Answer;
@@ -91,6 +96,29 @@ class RestoreTest extends ThreeSwitches {
 
     assertThat(west).containsOnlyKeys(number).containsValue(acme().sliceOn(WEST));
     assertThat(acme().version()).isGreaterThan(LOST).isEqualTo(acme().collected());
+  }
+
+  @Test
+  void everyEdgeForgetsTheConnectionsOfAnAddressThatHadAnotherHolder() {
+    commit(new Change.Builder().put(EAST, HOST), Stage.COLLECTED);
+    startByForce();
+    bench.agent(EAST).writes.clear();
+    var machine = new Attachment(2, 10, 9, Addressing.of(Prefix.parse("10.0.0.9")));
+    var row = new LiveSlice.Row(LOST, Slice.of(HOST, machine));
+    bench
+        .agent(WEST)
+        .slices
+        .put(acme().number().value(), new LiveSlice(List.of(row), true, Stamp.firstOf(LOST)));
+
+    accept();
+    bench.runUntil(() -> !bench.ledger().quarantines().isHeld());
+
+    Write flip =
+        bench.agent(EAST).writes.stream().filter(Write::hasStamp).findFirst().orElseThrow();
+    assertThat(flip.getTakenList())
+        .singleElement()
+        .returns(acme().version().value(), TakenAddresses::getVersion)
+        .returns(List.of("10.0.0.9"), TakenAddresses::getPrefixesList);
   }
 
   @Test

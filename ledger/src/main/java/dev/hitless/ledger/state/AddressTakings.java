@@ -9,6 +9,8 @@ import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.agent.TakenAddresses;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -30,26 +32,54 @@ record AddressTakings(List<TakenAddresses> all) {
   private static final List<Prefix> EVERYTHING =
       Stream.of(IpVersion.values()).map(IpVersion::any).toList();
 
-  /** With those of a wave that the tenant is about to commit. */
-  AddressTakings after(Wave wave, Tenant tenant) {
+  /**
+   * With those of a wave that the tenant is about to commit.
+   *
+   * @param isLevel14 as {@link dev.hitless.protocol.Feature#FORMER_HOLDERS}
+   */
+  AddressTakings after(Wave wave, Tenant tenant, boolean isLevel14) {
     Policy before = tenant.committed();
     if (!mayChangeHolders(wave, before) || !mayHaveConnections(wave, tenant)) {
       return this;
     }
-    var holders = new AddressHolders(before);
+    var holders =
+        isLevel14 ? AddressHolders.knowingTheUnaddressed(before) : new AddressHolders(before);
     wave.steps()
         .forEach(step -> holders.follow(PackedChanges.unpack(step.getDifference()).edits()));
     List<Prefix> taken = holders.taken();
-    if (taken.isEmpty()) {
+    List<Prefix> givenUp = isLevel14 ? holders.givenUp() : List.of();
+    if (taken.isEmpty() && givenUp.isEmpty()) {
       return this;
     }
+    List<String> displaced = isLevel14 ? displacedBy(holders) : List.of();
     var next = new ArrayList<>(bounded(tenant.flipped()));
     next.add(
         taking(
-            wave.result().version().value(),
-            taken.size() > MAX_OF_ONE_WAVE ? EVERYTHING : taken,
-            holders.anyWasGivenUp()));
+                wave.result().version().value(),
+                taken.size() > MAX_OF_ONE_WAVE ? EVERYTHING : taken,
+                !taken.isEmpty() && (holders.anyWasGivenUp() || !displaced.isEmpty()))
+            .toBuilder()
+            .addAllGivenUp(written(givenUp).limit(MAX_KEPT_FOR_ABSENT_EDGES).toList())
+            .addAllDisplaced(displaced)
+            .build());
     return new AddressTakings(List.copyOf(next));
+  }
+
+  /** The prefixes that an attachment gets while some edge may let their former holder send. */
+  private List<String> displacedBy(AddressHolders holders) {
+    Set<String> stillSending =
+        Stream.concat(
+                written(holders.givenUp()),
+                all.stream().flatMap(each -> each.getGivenUpList().stream()))
+            .collect(Collectors.toSet());
+    return written(holders.gained())
+        .filter(stillSending::contains)
+        .limit(MAX_KEPT_FOR_ABSENT_EDGES)
+        .toList();
+  }
+
+  private static Stream<String> written(List<Prefix> prefixes) {
+    return prefixes.stream().map(Prefix::toShortString);
   }
 
   /** The steps of a wave may remove an attachment, and add one that is just like it. */
@@ -79,7 +109,7 @@ record AddressTakings(List<TakenAddresses> all) {
         all.stream().takeWhile(each -> each.getVersion() <= flipped.value()).toList();
     if (missed.stream().mapToInt(TakenAddresses::getPrefixesCount).sum()
         <= MAX_KEPT_FOR_ABSENT_EDGES) {
-      return all;
+      return withFewGivenUp();
     }
     return Stream.concat(
             Stream.of(taking(missed.getLast().getVersion(), EVERYTHING, true)),
@@ -87,10 +117,25 @@ record AddressTakings(List<TakenAddresses> all) {
         .toList();
   }
 
+  /** The newest are kept. */
+  private List<TakenAddresses> withFewGivenUp() {
+    var kept = new ArrayList<TakenAddresses>();
+    int count = 0;
+    for (TakenAddresses each : all.reversed()) {
+      count += each.getGivenUpCount();
+      if (count <= MAX_KEPT_FOR_ABSENT_EDGES) {
+        kept.add(each);
+      } else if (each.getPrefixesCount() > 0) {
+        kept.add(each.toBuilder().clearGivenUp().build());
+      }
+    }
+    return kept.reversed();
+  }
+
   private static TakenAddresses taking(int version, List<Prefix> prefixes, boolean handedOver) {
     return TakenAddresses.newBuilder()
         .setVersion(version)
-        .addAllPrefixes(prefixes.stream().map(Prefix::toShortString).toList())
+        .addAllPrefixes(written(prefixes).toList())
         .setHandedOver(handedOver)
         .build();
   }

@@ -254,8 +254,8 @@ public final class Tenant {
     return takings.all();
   }
 
-  Tenant notingTakenAddresses(Wave wave) {
-    return changed(next -> next.takings = takings.after(wave, this));
+  Tenant notingTakenAddresses(Wave wave, boolean isLevel14) {
+    return changed(next -> next.takings = takings.after(wave, this, isLevel14));
   }
 
   public Optional<Rollback> rollback() {

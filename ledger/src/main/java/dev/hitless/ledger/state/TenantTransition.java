@@ -197,7 +197,10 @@ final class TenantTransition {
     if (ledger.has(Feature.PEER_CONSENTS)) {
       ledger.peerConsents().onCommit(tenant, wave);
     }
-    Tenant noted = ledger.has(Feature.TAKEN_ADDRESSES) ? tenant.notingTakenAddresses(wave) : tenant;
+    Tenant noted =
+        ledger.has(Feature.TAKEN_ADDRESSES)
+            ? tenant.notingTakenAddresses(wave, ledger.has(Feature.FORMER_HOLDERS))
+            : tenant;
     Tenant committed =
         noted.committing(
             wave,

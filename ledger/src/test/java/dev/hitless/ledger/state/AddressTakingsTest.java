@@ -63,6 +63,35 @@ class AddressTakingsTest extends OneSwitchLedger {
   }
 
   @Test
+  void aHolderIsDisplacedOnlyWhileAnEdgeMayStampAVersionThatHasIt() {
+    Attachment other = at(4, 4, "10.0.0.4");
+    begin(TRACKING, MACHINE, other);
+    raiseLevel(FormatLevel.ELEVENTH_RELEASE);
+    wave(deleting(other));
+    progress(Progress.newBuilder().setFlipped(2).setInForce(2));
+    wave(deleting(MACHINE));
+
+    wave(putting(at(3, 3, "10.0.0.2", "10.0.0.4")));
+
+    assertThat(takings().getLast().getDisplacedList()).containsExactly("10.0.0.2");
+    assertThat(takings().getLast().getHandedOver()).isTrue();
+    wave(deleting(at(3, 3, "10.0.0.2", "10.0.0.4")).put(LEAF, other));
+    assertThat(takings().getLast().getDisplacedList()).containsExactly("10.0.0.4");
+  }
+
+  @Test
+  void anAttachmentThatSpellsOutTheAddressesThatItWasSentIsNoNewHolderOfThose() {
+    var bare = new Attachment(2, 10, 2);
+    var toIt = Match.of(List.of(Condition.of(MatchField.IP_DST, Prefix.parse("10.0.0.2"))));
+    begin(TRACKING, bare, new Rule(2, toIt, new Action.Output(2, 10, Action.Output.KEEP_DSCP)));
+    raiseLevel(FormatLevel.ELEVENTH_RELEASE);
+
+    wave(deleting(bare).put(LEAF, at(2, 2, "10.0.0.2", "10.0.0.3")));
+
+    assertThat(taken()).containsExactly("10.0.0.3");
+  }
+
+  @Test
   void aMoveNamesNothing() {
     Attachment first = at(2, Attachment.NO_MAC, "10.0.0.2");
     Attachment other = at(4, 4, "10.0.0.4");

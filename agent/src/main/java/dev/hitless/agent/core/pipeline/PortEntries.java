@@ -21,10 +21,12 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The fixtures that put other OpenFlow numbers, or none, in the place of an edge port's. Tenants'
- * entries go on naming the port, and a port whose interface has its number needs no fixture.
+ * entries go on naming the port, and a port whose interface has its number and no seal needs no
+ * fixture.
  */
 public final class PortEntries {
   /** Below all that drops or proves in its table. */
@@ -45,6 +47,10 @@ public final class PortEntries {
   /** The bit that makes an address local, which every stamp has. */
   private static final long STAMPED = 0x0200L << 32;
 
+  /** It leaves the version, for the {@link FormerHolderEntries}. */
+  private static final FlowAction UNSTAMP =
+      new Load(Field.ETH_SRC, Long.numberOfTrailingZeros(STAMPED), 1, 0);
+
   /**
    * The numbers that serve a port, the preferred one first.
    *
@@ -61,7 +67,7 @@ public final class PortEntries {
    * A port with no numbers is closed. Its packets are dropped only after their tenant's entry, so
    * that a machine that moves there finds its connections. No number may enter by two ports.
    */
-  public static List<Flow> of(SortedMap<Integer, Route> routes) {
+  public static List<Flow> of(SortedMap<Integer, Route> routes, boolean isLevel14) {
     var flows = new ArrayList<Flow>();
     var entering = new TreeMap<Integer, Flow>();
     for (Map.Entry<Integer, Route> each : routes.entrySet()) {
@@ -71,7 +77,12 @@ public final class PortEntries {
         entering.putIfAbsent(port, entering(port));
       }
       boolean takesPackets = each.getValue().takesPackets();
-      if (each.getValue().isSealed() && takesPackets && !numbers.contains(port)) {
+      boolean isSealed = each.getValue().isSealed();
+      if (isSealed && takesPackets && isLevel14) {
+        int number = numbers.getFirst();
+        entering.put(number, askingForSeal(number, number));
+        flows.addAll(judgingSeal(port, number));
+      } else if (isSealed && takesPackets && !numbers.contains(port)) {
         entering.put(numbers.getFirst(), askingForSeal(port, numbers.getFirst()));
         flows.add(enteringWithSeal(port));
       } else if (takesPackets) {
@@ -79,8 +90,9 @@ public final class PortEntries {
             .filter(number -> number != port)
             .forEach(number -> entering.put(number, enteringAs(port, number)));
       }
-      if (!numbers.equals(List.of(port))) {
-        flows.addAll(leaving(port, each.getValue()));
+      if (!numbers.equals(List.of(port)) || (isSealed && isLevel14)) {
+        flows.add(diverting(port, isLevel14 ? UNSTAMP : new SetField(Field.ETH_SRC, 0)));
+        flows.add(leaving(port, each.getValue()));
       }
     }
     flows.addAll(entering.values());
@@ -132,12 +144,18 @@ public final class PortEntries {
     };
   }
 
+  public static boolean areOfLevel14(List<Flow> fixtures) {
+    return fixtures.stream().anyMatch(flow -> isAt(flow) && flow.actions().contains(UNSTAMP));
+  }
+
   /** The ports that are closed, or served by other numbers than their own. */
   public static Set<Integer> divertedAmong(List<Flow> fixtures) {
+    Set<Flow> all = Set.copyOf(fixtures);
     return fixtures.stream()
         .filter(flow -> flow.table() == PipelineLayout.DELIVERY && flow.priority() == DELIVERING)
         .filter(flow -> flow.match().equals(stampedFor(portOf(flow))))
         .map(PortEntries::portOf)
+        .filter(port -> !all.contains(leaving(port, new Route(List.of(port), false, true, true))))
         .collect(Collectors.toSet());
   }
 
@@ -145,7 +163,7 @@ public final class PortEntries {
     Set<Flow> all = Set.copyOf(fixtures);
     var none = new Route(List.of(), false, true, false);
     return divertedAmong(fixtures).stream()
-        .filter(port -> all.contains(closing(port)) || all.containsAll(leaving(port, none)))
+        .filter(port -> all.contains(closing(port)) || all.contains(leaving(port, none)))
         .collect(Collectors.toSet());
   }
 
@@ -176,7 +194,7 @@ public final class PortEntries {
         new GotoTable(PipelineLayout.ATTACHMENTS));
   }
 
-  /** Without the seal, the packet then meets the entry that drops the port's own number. */
+  /** At level 13, a packet without the seal then meets the entry that drops the port's number. */
   private static Flow askingForSeal(int port, int number) {
     return entering(
         number,
@@ -195,6 +213,15 @@ public final class PortEntries {
         new GotoTable(PipelineLayout.ATTACHMENTS));
   }
 
+  /** The packet keeps its number until it is judged, since the port's may serve another port. */
+  private static List<Flow> judgingSeal(int port, int number) {
+    Flow sealed = enteringWithSeal(number);
+    return List.of(
+        sealed.withActions(
+            Stream.concat(Stream.of(new SetInPort(port)), sealed.actions().stream()).toList()),
+        entry(PipelineLayout.PORTS, BEFORE_ENTERING, boundFor(number).with(Field.IN_PORT, number)));
+  }
+
   private static Flow entering(int number, FlowAction... actions) {
     return entry(
         PipelineLayout.PORTS, ENTERING, FlowMatch.ANY.with(Field.IN_PORT, number), actions);
@@ -203,10 +230,20 @@ public final class PortEntries {
   /**
    * The tenant's entry must write the addresses, and its output must not happen. No switch outputs
    * to the port that a packet came in by, so the packet is said to have come by that one, and goes
-   * through the table again without its stamp. Likewise it is said to have come by a number that
-   * has lost its seal.
+   * through the table again without its stamp.
    */
-  private static List<Flow> leaving(int port, Route route) {
+  private static Flow diverting(int port, FlowAction unstamp) {
+    return entry(
+        PipelineLayout.DELIVERY,
+        DELIVERING,
+        stampedFor(port),
+        unstamp,
+        new SetInPort(port),
+        new Resubmit(PipelineLayout.DELIVERY));
+  }
+
+  /** Likewise the packet is said to have come by a number that has lost its seal. */
+  private static Flow leaving(int port, Route route) {
     List<FlowAction> output =
         switch (route.numbers().size()) {
           case 0 -> List.of();
@@ -218,16 +255,8 @@ public final class PortEntries {
           }
           default -> List.of(new SetInPort(0), new OutputToLive(route.numbers(), route.balanced()));
         };
-    return List.of(
-        entry(
-            PipelineLayout.DELIVERY,
-            DELIVERING,
-            stampedFor(port),
-            new SetField(Field.ETH_SRC, 0),
-            new SetInPort(port),
-            new Resubmit(PipelineLayout.DELIVERY)),
-        entry(PipelineLayout.EGRESS, LEAVING, boundFor(port).with(Field.IN_PORT, port))
-            .withActions(output));
+    return entry(PipelineLayout.EGRESS, LEAVING, boundFor(port).with(Field.IN_PORT, port))
+        .withActions(output);
   }
 
   /**

@@ -231,10 +231,14 @@ public final class PortBindings {
     return changes;
   }
 
-  /** Those of the bridge's interfaces whose {@link Seal} must be set, or else removed. */
-  public Map<BridgeInterface, Boolean> sealChanges(List<BridgeInterface> all) {
+  /**
+   * Those of the bridge's interfaces whose {@link Seal} must be set, or else removed.
+   *
+   * @param sealsAll whether those of numbered ports get one too
+   */
+  public Map<BridgeInterface, Boolean> sealChanges(List<BridgeInterface> all, boolean sealsAll) {
     var wanted = new HashSet<BridgeInterface>();
-    named.forEach(port -> wanted.addAll(serving(port)));
+    (sealsAll ? inUse : named).forEach(port -> wanted.addAll(serving(port)));
     var changes = new LinkedHashMap<BridgeInterface, Boolean>();
     for (BridgeInterface each : all) {
       if (each.seal() == Seal.ABSENT && wanted.contains(each)) {
@@ -247,10 +251,9 @@ public final class PortBindings {
     return Feature.SEALED_INTERFACES.isOnAt(level) ? changes : Map.of();
   }
 
-  /** Whether the port's entries are to serve its interface only while that has its seal. */
+  /** Whether one interface serves the port, and has a seal that holds. */
   public boolean isSealed(int port) {
-    return isNamed(port)
-        && serving(port).size() == 1
+    return serving(port).size() == 1
         && serving(port).getFirst().role() == Role.ALONE
         && serving(port).getFirst().seal() == Seal.HOLDING;
   }
@@ -297,15 +300,21 @@ public final class PortBindings {
         portsServedBy(holder).stream()
             .filter(other -> !(isNamed(other) && areSuccessive.test(port, other)))
             .toList();
+    if (formerPorts.stream().anyMatch(former -> ignoresNumberOf(former, holder))) {
+      return;
+    }
     if (holder.requested() == port || (isNew && formerPorts.isEmpty())) {
-      formerPorts.stream()
-          .filter(former -> !isNamed(former))
-          .forEach(
-              former ->
-                  bindings.computeIfPresent(
-                      former, (_, old) -> holder.isCalled(old) ? AWAITS : old));
+      formerPorts.forEach(
+          former ->
+              bindings.computeIfPresent(former, (_, old) -> holder.isCalled(old) ? AWAITS : old));
       bindings.put(port, holder.name());
     }
+  }
+
+  /** Whether attachments have that interface by its id or its bond, whatever number it asks for. */
+  private boolean ignoresNumberOf(int port, BridgeInterface serving) {
+    return isNamed(port)
+        || (inUse.contains(port) && !serving.isCalled(bindings.getOrDefault(port, AWAITS)));
   }
 
   /**

@@ -99,6 +99,10 @@ record PortTenants(String binding, SequencedSet<String> tenants) {
     return tenants.contains(AWAITED) || mayBeUnchanged();
   }
 
+  boolean areSeveral() {
+    return tenants.stream().filter(each -> !List.of(AWAITED, FORGOTTEN).contains(each)).count() > 1;
+  }
+
   boolean mayBeUnchanged() {
     return tenants.contains(FORGOTTEN);
   }

@@ -137,8 +137,9 @@ public record StoredBindings(
 
   /**
    * Whether that interface is the one that the port last had, and belongs to one machine. A network
-   * card or a bond stays when its port passes on, and so does a trunk, which carries only VLANs and
-   * has no id.
+   * card or a bond stays when its port passes on, and so does a trunk, which carries only VLANs,
+   * has no id, and has served several tenants. With one, it may be a machine that tags its own
+   * frames.
    *
    * @param isUntagged whether it is to serve an untagged attachment now
    */
@@ -146,7 +147,7 @@ public record StoredBindings(
     return one.isCalledAt(port, lastOf(port))
         && (!one.id().isEmpty()
             || (one.origin().hardware().isEmpty()
-                && (isUntagged || pastOf(port).servedUntagged())));
+                && (isUntagged || pastOf(port).servedUntagged() || !tenantsOf(port).areSeveral())));
   }
 
   private Optional<String> noteAfter(

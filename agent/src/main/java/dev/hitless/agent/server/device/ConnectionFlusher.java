@@ -9,6 +9,7 @@ import dev.hitless.policy.Prefix;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.regex.MatchResult;
@@ -18,14 +19,30 @@ import java.util.stream.Stream;
 /**
  * Makes Open vSwitch forget connections by prefix. Its own message takes no prefix, so the zone is
  * listed first.
+ *
+ * <p>In user space, Open vSwitch 3.1 aborts when it is to delete an entry of ICMPv6. So there each
+ * pattern for IPv6 names another protocol. See
+ * journal/bugs/forgetting-a-ping-aborted-the-switch.md.
  */
-record ConnectionFlusher(ZoneLimits tracker, SwitchClient client) {
+record ConnectionFlusher(ZoneLimits tracker, boolean isInKernel, SwitchClient client) {
   /** Open vSwitch walks the whole zone for an address, and finds a whole tuple at once. */
   private static final int MAX_WALKS = 16;
 
   private static final Ipv6Address ANY = new Ipv6Address(0, 0);
-  private static final Map<String, Integer> WITH_PORTS =
-      Map.of("tcp", Field.IP_PROTO_TCP, "udp", Field.IP_PROTO_UDP);
+  private static final Set<Integer> WITH_PORTS = Set.of(Field.IP_PROTO_TCP, Field.IP_PROTO_UDP);
+
+  /** All others are listed by their numbers. */
+  private static final Map<String, Integer> PROTOCOLS =
+      Map.of(
+          "icmp", Field.IP_PROTO_ICMP,
+          "igmp", 2,
+          "tcp", Field.IP_PROTO_TCP,
+          "udp", Field.IP_PROTO_UDP,
+          "dccp", 33,
+          "icmpv6", Field.IP_PROTO_ICMPV6,
+          "sctp", Field.IP_PROTO_SCTP,
+          "udplite", 136);
+
   private static final Pattern LISTED =
       Pattern.compile(
           "(?m)^([^,\\n]+),orig=\\(src=([^,]+),dst=([^,)]+)(?:,sport=(\\d+),dport=(\\d+))?");
@@ -55,27 +72,38 @@ record ConnectionFlusher(ZoneLimits tracker, SwitchClient client) {
     }
   }
 
-  private static Stream<Found> find(StaleConnections stale, MatchResult line) {
+  private Stream<Found> find(StaleConnections stale, MatchResult line) {
     Prefix opener = addressOf(line.group(2));
     Prefix other = addressOf(line.group(3));
     boolean isIpv6 = opener.isIpv6();
     Ipv6Address source = StaleConnections.bitsOf(opener);
     Ipv6Address target = StaleConnections.bitsOf(other);
+    int protocol = protocolOf(line.group(1));
+    boolean mayAbort = isIpv6 && !isInKernel;
+    if (mayAbort && (protocol == 0 || protocol == Field.IP_PROTO_ICMPV6)) {
+      return Stream.empty();
+    }
+    int only = mayAbort ? protocol : 0;
     ConnectionKey byAddress;
     // No host has the address of all zeros, which would match every connection.
     if (stale.hasEndAt(opener) && !source.equals(ANY)) {
-      byAddress = new ConnectionKey(isIpv6, source, ANY, 0, 0, 0);
+      byAddress = new ConnectionKey(isIpv6, source, ANY, only, 0, 0);
     } else if (stale.hasEndAt(other) && !target.equals(ANY)) {
-      byAddress = new ConnectionKey(isIpv6, ANY, target, 0, 0, 0);
+      byAddress = new ConnectionKey(isIpv6, ANY, target, only, 0, 0);
     } else {
       return Stream.empty();
     }
     return Stream.of(
         new Found(
             byAddress,
-            WITH_PORTS.get(line.group(1)) instanceof Integer protocol
+            WITH_PORTS.contains(protocol)
                 ? new ConnectionKey(isIpv6, source, target, protocol, port(line, 4), port(line, 5))
                 : byAddress));
+  }
+
+  /** 0 if the name is unknown. */
+  private static int protocolOf(String name) {
+    return name.matches("[0-9]{1,3}") ? Integer.parseInt(name) : PROTOCOLS.getOrDefault(name, 0);
   }
 
   private static int port(MatchResult line, int group) {

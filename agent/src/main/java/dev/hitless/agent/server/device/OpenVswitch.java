@@ -222,7 +222,7 @@ final class OpenVswitch implements Vendor {
 
   @Override
   public CompletableFuture<Void> forget(StaleConnections stale, SwitchClient client) {
-    return new ConnectionFlusher(zoneLimits, client).forget(stale);
+    return new ConnectionFlusher(zoneLimits, bridge.isInKernel(), client).forget(stale);
   }
 
   @Override

@@ -202,12 +202,11 @@ class BoundPortsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void anInterfaceThatIsReplacedUnderItsNameInOneTransactionIsShutOutByTheAgent(boolean agentIsDown)
+  void anInterfaceThatIsReplacedUnderItsNameInOneTransactionIsShutOut(boolean agentIsDown)
       throws Exception {
     plug("vault", "external_ids:iface-id=host-2");
     commit(1, SLICE);
-    awaitState(State.UP);
-    settle();
+    awaitSealOf(2);
     if (agentIsDown) {
       agent.stop(Site.ID);
     }
@@ -215,8 +214,8 @@ class BoundPortsTest {
     vsctl(
         "del-port vault -- add-port br0 vault -- set interface vault type=dummy external_ids:iface-id=x");
     if (agentIsDown) {
-      List<String> unwatched = exits("till", 2);
-      KnownBug.shows("Y11", "vault", () -> assertThat(unwatched).isEmpty());
+      ovs.appctl("netdev-dummy/set-admin-state", "vault", "up");
+      await().atMost(Site.PATIENCE).untilAsserted(() -> assertShutOut("vault"));
       restartAgent();
     }
 
@@ -264,7 +263,7 @@ class BoundPortsTest {
 
     vsctl("set port vault " + setting);
 
-    await().atMost(Site.PATIENCE).until(() -> !ovs.ofctl("dump-flows").contains("bundle_load"));
+    await().atMost(Site.PATIENCE).until(() -> !ovs.ofctl("dump-flows").contains("members:2)"));
     assertTalksUntagged("with " + setting);
   }
 
@@ -286,9 +285,21 @@ class BoundPortsTest {
   private void serveASealedInterface() throws IOException {
     plug("vault", "external_ids:iface-id=host-2");
     commit(1, untaggedAt(InterfaceIds.portsOf("host-2").getFirst(), "host-2"));
-    await().atMost(Site.PATIENCE).until(() -> ovs.ofctl("dump-flows").contains("bundle_load"));
-    settle();
+    awaitSealOf(2);
     assertTalksUntagged("with its seal");
+  }
+
+  @Test
+  void norIsOneThatAnotherTenantHasNamedTakenByTheNumberThatItAsksFor() throws Exception {
+    plug("vault", "ofport_request=2", "external_ids:iface-id=host-2");
+    commit(1, untaggedAt(InterfaceIds.portsOf("host-2").getFirst(), "host-2"));
+    settle();
+
+    assertThat(peer.ask(write(1, 8, settled(1, OTHERS))).join().hasWritten()).isTrue();
+    settle();
+
+    assertTalksUntagged("beside the other tenant's attachment");
+    assertThat(exitsOf("in_port=vault,dl_vlan=30", 1)).isEmpty();
   }
 
   @Test
@@ -361,16 +372,56 @@ class BoundPortsTest {
   void nobodyIsServedUnderANumberThatItsHolderHasLeftWhileTheAgentIsDown() throws Exception {
     plug("vault");
     commit(1, SLICE);
+    awaitSealOf(2);
+    assertASuccessorRewritesNothing();
+    agent.stop(Site.ID);
+    awaitServing("vault");
+
+    vsctl("del-port vault");
+    plug("lodger", "ofport_request=2");
+
+    assertShutOut("lodger");
+    restartAgent();
+    assertShutOut("lodger");
+  }
+
+  @Test
+  void norUnderThatOfANetworkCard() throws Exception {
+    plug("vault", "type=internal", "mac=\"00:1b:21:00:00:07\"");
+    commit(1, SLICE);
     awaitState(State.UP);
     agent.stop(Site.ID);
 
     vsctl("del-port vault");
     plug("lodger", "ofport_request=2");
-    List<String> unwatched = exits("till", 2);
-    restartAgent();
 
-    assertShutOut("lodger");
+    List<String> unwatched = exits("till", 2);
     KnownBug.shows("3-T21", "lodger", () -> assertThat(unwatched).isEmpty());
+  }
+
+  @Test
+  void aNumberedPortIsSealedOnlyAfterTheRaise() throws Exception {
+    level = FormatLevel.TENTH_RELEASE;
+    agent.stop(Site.ID);
+    restartAgent();
+    plug("vault");
+    commit(1, SLICE);
+    awaitServing("vault");
+    settle();
+    assertThat(vsctl("get port vault lacp")).isEqualTo("[]");
+
+    level = FormatLevel.SUPPORTED;
+    awaitSealOf(2);
+
+    awaitServing("vault");
+  }
+
+  private void awaitSealOf(int number) {
+    settle();
+    await()
+        .atMost(Site.PATIENCE)
+        .until(() -> ovs.ofctl("dump-flows").contains("members:" + number + ")"));
+    settle();
   }
 
   @Test
@@ -1284,6 +1335,7 @@ class BoundPortsTest {
   void aRestoreBringsBackAnAttachmentThatTheSwitchNeverSaw() throws Exception {
     plug("vault");
     commit(1, Slice.of(attachment(1, 20)));
+    useAsATrunk(2);
     attachTenant8(1);
     Order.Builder rows = write(1, 7, settled(9, SLICE));
     rows.getWriteBuilder().clearStamp().setKeepStamp(true).addMissedTenures(missTenure());
@@ -1457,8 +1509,9 @@ class BoundPortsTest {
   }
 
   @Test
-  void andTheSameNetworkCard() throws Exception {
+  void andTheSameTrunk() throws Exception {
     plug("vault");
+    useAsATrunk(2);
     commit(1, SLICE);
     awaitServing("vault");
 
@@ -1488,7 +1541,7 @@ class BoundPortsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4095, 4095", "4095, 20", "20, 4095"})
+  @CsvSource({"4095, 4095", "4095, 20", "20, 4095", "20, 20"})
   void norOneWithoutAnIdThatIsNoTrunk(int lastVlan, int nextVlan) throws Exception {
     plug("vault", "ofport_request=2");
     commit(1, at(lastVlan));
@@ -1544,7 +1597,21 @@ class BoundPortsTest {
     passThePortOnUnseen(SLICE);
   }
 
+  /** Two other tenants come and go there. */
+  private void useAsATrunk(int port) {
+    for (int tenant : List.of(98, 99)) {
+      LiveSlice slice = settled(1, Slice.of(attachment(port, tenant)));
+      assertThat(peer.ask(write(1, tenant, slice)).join().hasWritten()).isTrue();
+    }
+    settle();
+    for (int tenant : List.of(98, 99)) {
+      assertThat(peer.ask(write(1, tenant, LiveSlice.ABSENT)).join().hasWritten()).isTrue();
+    }
+    settle();
+  }
+
   private void passThePortOnUnseen(Slice slice) {
+    useAsATrunk(1);
     assertThat(peer.ask(write(1, 7, LiveSlice.ABSENT)).join().hasWritten()).isTrue();
     Order.Builder order = write(1, 8, settled(1, slice));
     order.getWriteBuilder().getCommittedBuilder().setVersion(1).setSeries(1);
@@ -1641,6 +1708,20 @@ class BoundPortsTest {
     assertThat(exits("till", 2)).singleElement().isIn("left", "right");
     assertThat(ovs.appctl("bridge/dump-flows", "br0")).contains("bundle(symmetric_l4,0,hrw");
     assertASuccessorRewritesNothing();
+  }
+
+  @Test
+  void aMemberOfABondInServiceIsNotTakenByItsNumber() throws Exception {
+    bond("active-backup");
+    commit(1, SLICE);
+    awaitState(State.UP);
+
+    Slice other = Slice.of(attachment(1, 30), attachment(3, 30), deliver(1, 1, 30));
+    assertThat(peer.ask(write(1, 8, settled(1, other))).join().hasWritten()).isTrue();
+    settle();
+
+    assertThat(exitsOf("in_port=right,dl_vlan=30", 1)).isEmpty();
+    assertThat(exits("right", 1)).containsExactly("till");
   }
 
   @Test

@@ -57,6 +57,7 @@ class ConnectionOpenersTest {
 
   private static final Slice HOSTS = Slice.of(attachment(1, VLAN), attachment(2, VLAN));
   private static final Condition REPLY = Condition.of(MatchField.REPLY, 1);
+  private static final int STAMPS_LAST_BYTE = 11;
   private static final int REQUESTS = 1;
   private static final int ALLOWED = Action.NextStage.HIGHEST;
   private static final Slice VOUCHING =
@@ -125,13 +126,41 @@ class ConnectionOpenersTest {
   }
 
   @Test
-  void itLearnsNothingFromTheLastHolderWhoseEdgeIsLate() throws IOException {
+  void itLearnsNothingFromTheLastHolderWhoseEdgeIsLate() throws Exception {
     edge.commit(allowing(9, 2));
     edge.takings.add(
         TakenAddresses.newBuilder()
             .setVersion(2)
             .addPrefixes("10.0.0.9")
             .setHandedOver(true)
+            .addDisplaced("10.0.0.9")
+            .build());
+    edge.hold(stamping(2));
+    edge.replaceAgent();
+    byte[] opening = overTheLink(segment(9, 2, SYN), true);
+    assertThat(edge.carried(LINK, 2, opening)).hasSize(1);
+
+    assertThat(edge.carried(2, LINK, segment(2, 9, SYN | ACK))).isEmpty();
+
+    opening[STAMPS_LAST_BYTE] = 2;
+    assertThat(edge.carried(LINK, 2, opening)).hasSize(1);
+    assertThat(edge.carried(2, LINK, segment(2, 9, SYN | ACK))).as("the new holder's").hasSize(1);
+    assertThat(edge.site.witnessed()).noneMatch(line -> line.startsWith("repaired"));
+    assertThat(edge.ovs.ofctl("dump-flows")).contains("priority=75");
+    edge.takings.clear();
+    edge.hold(stamping(3));
+    assertThat(edge.ovs.ofctl("dump-flows")).doesNotContain("priority=75");
+  }
+
+  @Test
+  void norFromOneWhoseAddressHasFallenToAGateway() throws IOException {
+    edge.commit(allowing(9, 2));
+    edge.takings.add(
+        TakenAddresses.newBuilder()
+            .setVersion(2)
+            .addPrefixes("10.0.0.9")
+            .setHandedOver(true)
+            .addGivenUp("10.0.0.9")
             .build());
     edge.hold(stamping(2));
     assertThat(edge.carried(LINK, 2, overTheLink(segment(9, 2, SYN), true))).hasSize(1);
@@ -410,6 +439,8 @@ class ConnectionOpenersTest {
     return flows()
         .lines()
         .filter(line -> line.startsWith("table_id=7,") && !line.contains("=02:00:00:00:00:07"))
+        // Seals come a moment after their ports' first attachments.
+        .filter(line -> !line.contains("bundle_load"))
         .count();
   }
 

@@ -160,9 +160,10 @@ final class Edge implements AutoCloseable {
     carryOut(write);
   }
 
-  private void carryOut(Order.Builder write) {
+  Report carryOut(Order.Builder write) {
     Report answer = peer.ask(write).join();
     assertThat(answer.hasWritten()).as("%s", answer).isTrue();
+    return answer;
   }
 
   /** Returns once the switch has dealt with them, which it does before it answers again. */
@@ -258,6 +259,11 @@ final class Edge implements AutoCloseable {
   static byte[] ipv6Datagram(int from, int to) {
     var udp = ByteBuffer.allocate(8).putChar((char) from).putChar((char) to).putChar((char) 8);
     return ipv6Packet(from, to, Match.UDP, udp, 6);
+  }
+
+  static byte[] ipv6Echo(int from, int to, boolean isReply) {
+    long echo = (isReply ? 0x81L : 0x80L) << 56 | 0x0007_0001;
+    return ipv6Packet(from, to, Match.ICMPV6, ByteBuffer.allocate(8).putLong(echo), 2);
   }
 
   static byte[] ipv6ErrorAbout(byte[] frame, int from, int to) {

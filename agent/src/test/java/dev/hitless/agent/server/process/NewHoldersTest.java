@@ -5,9 +5,18 @@ import static dev.hitless.agent.server.process.Edge.SYN;
 import static dev.hitless.agent.server.process.Edge.datagram;
 import static dev.hitless.agent.server.process.Edge.errorAbout;
 import static dev.hitless.agent.server.process.Edge.ipv6Datagram;
+import static dev.hitless.agent.server.process.Edge.ipv6Echo;
 import static dev.hitless.agent.server.process.Edge.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.agent.Examples;
+import dev.hitless.knownbug.KnownBug;
+import dev.hitless.policy.Addressing;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Prefix;
+import dev.hitless.policy.Slice;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Report;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -76,6 +85,18 @@ class NewHoldersTest {
   }
 
   @Test
+  void openVswitchOutlivesTheForgettingOfAnAddressThatHasPingedInIpv6() throws IOException {
+    edge.apply(inIpv6(file(CLIENT)));
+    assertThat(passes(1, 2, ipv6Echo(1, 2, false)) && passes(1, 2, ipv6Datagram(1, 2))).isTrue();
+
+    edge.apply(inIpv6(file(endpoint("client", 3, 3, "10.0.0.1"))));
+
+    assertThat(passes(2, 3, ipv6Datagram(2, 1))).as("a datagram").isFalse();
+    boolean passed = passes(2, 3, ipv6Echo(2, 1, true));
+    KnownBug.shows("Y10", "the echo", () -> assertThat(passed).as("the echo").isFalse());
+  }
+
+  @Test
   void norDoesTheGatewayToWhichItFalls() throws IOException {
     String gateway = endpoint("client-far", 3, 3, "10.0.0.0/24");
     apply(CLIENT, gateway);
@@ -100,6 +121,25 @@ class NewHoldersTest {
     assertThat(edge.ovs.appctl("dpctl/dump-conntrack").lines()).hasSize(1);
     assertThat(passes(2, 3, datagram(2, 10))).isFalse();
     assertThat(passes(2, 1, datagram(2, 1))).as("the machine's reply").isTrue();
+  }
+
+  @Test
+  void aRestoresPrepareNamesTheAddressesThatItGivesBack() {
+    Slice stays = Slice.of(machine(2, 2, "10.0.0.2"));
+    Slice lost = stays.with(Slice.of(machine(1, 9, "10.0.0.1"), machine(3, 3, "10.0.0.3")));
+    edge.commit(lost);
+    Slice restored = stays.with(Slice.of(machine(1, 1, "10.0.0.1")));
+    Order.Builder prepare = Examples.write(1, 7, Examples.settled(9, restored));
+    prepare.getWriteBuilder().clearStamp().setKeepStamp(true);
+    prepare.getWriteBuilder().addKeptStampsBuilder().setVersion(1).setSeries(1);
+
+    Report answer = edge.carryOut(prepare);
+
+    assertThat(answer.getWritten().getChangingHandsList()).containsExactly("10.0.0.1", "10.0.0.3");
+  }
+
+  private static Attachment machine(int port, long mac, String address) {
+    return new Attachment(port, Edge.VLAN, mac, Addressing.of(Prefix.parse(address)));
   }
 
   @Test

@@ -84,6 +84,7 @@ final class RestoreAttempt {
   private final CoreSettings coreSettings;
   private final PendingOrders orders;
   private final DivergedTenants divergedTenants;
+  private final LostHolders lostHolders = new LostHolders();
   private final Deque<TenantNumber> waiting = new ArrayDeque<>();
   private final SortedSet<TenantNumber> group = new TreeSet<>();
   private final Deque<TenantNumber> flipped = new ArrayDeque<>();
@@ -303,6 +304,7 @@ final class RestoreAttempt {
         id,
         () -> Order.newBuilder().setWrite(describe(next, number, id, whole)),
         report -> {
+          lostHolders.hear(number, report.getWritten());
           if (!whole && report.getDeclined().getCause() == Declined.Cause.MISMATCH) {
             write(next, number, id, true);
           } else if (!report.hasWritten()) {
@@ -320,6 +322,9 @@ final class RestoreAttempt {
         SliceWrites.describe(
             number, slice, whole ? List.of() : slice.generations(), replica.ledger().digestKey(id));
     write.addAllMissedTenures(tenant.missedTenuresOn(id));
+    if (next == Step.FLIP) {
+      write.addAllTaken(lostHolders.of(tenant));
+    }
     if (next != Step.COLLECT) {
       write.addAllKeptStamps(divergedTenants.stampsToKeep(number));
     }
