@@ -19,6 +19,7 @@ import dev.hitless.controller.core.health.CoreProgress;
 import dev.hitless.controller.core.identity.AgentIdentityCheck;
 import dev.hitless.controller.core.isolation.Isolator;
 import dev.hitless.controller.core.links.LinkStates;
+import dev.hitless.controller.core.links.UnusableLinks;
 import dev.hitless.controller.core.ownership.ClockExchange;
 import dev.hitless.controller.core.ownership.LedgerClockTicker;
 import dev.hitless.controller.core.ownership.ShardBalancer;
@@ -114,7 +115,8 @@ public final class Controller {
     requestRouter = new RequestRouter(replica, agentSessions, peerMessenger, out, coreSettings);
     rollouts = new Rollouts(replica, agentSessions, peerMessenger, jobScheduler, out, coreSettings);
     reconciler = new Reconciler(replica, agentSessions, out, coreSettings, rollouts);
-    suspectSliceRecorder = new SuspectSliceRecorder(replica, agentSessions, out);
+    suspectSliceRecorder =
+        new SuspectSliceRecorder(replica, agentSessions, out, reconciler::isBeingRefilled);
     underlay = new Underlay(replica, agentSessions, peerMessenger, jobScheduler, out, coreSettings);
     isolator = new Isolator(replica, agentSessions, out, underlay);
     administrator =
@@ -163,6 +165,8 @@ public final class Controller {
       case Event.PeerSaid(ControllerId from, PeerMessage message) -> onMessage(from, message);
       case Event.Called(CallId id, Call call, long arrivedMs) ->
           requestRouter.take(id, call, arrivedMs);
+      case Event.CommitHeard(Call call) -> rollouts.heardCommits().onHeard(call);
+      case Event.CommitUnread unread -> rollouts.heardCommits().onUnread(unread);
       case Event.Computed(long id, Object result) -> jobScheduler.onComputed(id, result);
       case Event.Administered(CallId id, AdminRecord change, long deadlineMs) ->
           administrator.take(id, change, deadlineMs);
@@ -303,7 +307,7 @@ public final class Controller {
       case CALL -> {
         var caller = new ReplyAddress(from, message.getIncarnation(), id);
         if (replica.clocks().canDate(caller, message.getCall())) {
-          rollouts.take(caller, links().noteIn(message.getCall()));
+          rollouts.take(caller, message.getCall());
         }
       }
       case ANSWER -> {
@@ -450,10 +454,11 @@ public final class Controller {
   }
 
   public DrainView drainView() {
+    UnusableLinks unusable = links().unusable();
     return DrainView.of(
         ledger(),
         underlay.deadLinks(),
-        Sets.union(links().down().keySet(), links().awaitingAgents().keySet()));
+        Sets.union(unusable.down().keySet(), unusable.awaitingAgents().keySet()));
   }
 
   public LinkStates links() {
