@@ -17,4 +17,7 @@ Counting every virtual interface as a machine was the first idea. But a veth or 
 
 **The cost.** One more key for each port in Open vSwitch's database.
 
-**What is left.** The switch can't see which machine is behind a card or a trunk, with or without an isolation. A machine that tags its own frames looks like a trunk unless it has an `iface-id`.
+**A machine that tags its own frames** still looked like a trunk. Nothing on the switch tells the two apart but their past, so a trunk must now have served several tenants on that interface (`PortTenants.areSeveral`).
+A true trunk that has had only one tenant is therefore closed until it is bound by hand, which is the safe one of the two mistakes. The case `20, 20` of `norOneWithoutAnIdThatIsNoTrunk` failed before.
+
+**What is left.** The switch can't see which machine is behind a card or a trunk, with or without an isolation. A machine that has been attached to two tenants counts as a trunk.

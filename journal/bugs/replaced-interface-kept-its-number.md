@@ -28,5 +28,18 @@ That also closes 3-T21 for named interfaces.
 **The cost.** It needs format level 13. A named interface takes one more entry of table 0, one more lookup when a flow misses the cache, and one more reading of the fixtures when it is plugged in.
 A machine whose interface is made anew while no agent runs is now cut off until one does, even if its id and number are the same. A machine that speaks LACP gets answers, and loses packets until the agent has seen that. The kernel audit, which has named interfaces, lost no packet with seals. A replacement was tried only in user space.
 
-**What is left.** A numbered port has no entries of its own while its interface has its number, so it has no seal. `BoundPortsTest.anInterfaceThatIsReplacedUnderItsNameInOneTransactionIsShutOutByTheAgent` shows that as a known bug, and that a running agent closes the port.
-The next step is to give such a port the entries of a moved one. That changes the tables of every numbered machine, so it needs a run of the load audit.
+## Numbered ports
+
+From level 14 a numbered port's interface is sealed too. Such a port had no entries of its own while its interface had its number, and now has those of a moved one.
+
+The entries of level 13 could not be used as they were. They give the packet its port before they ask for the seal, and a packet without one then meets the entry that drops the port's number. But a numbered port's number may serve another port, as when two interfaces have swapped theirs.
+So the packet now keeps its interface's number until it is judged, for named ports too. `hitless-answer-neighbours` reads the port from the new entry.
+
+**The tests** are `anInterfaceThatIsReplacedUnderItsNameInOneTransactionIsShutOut` and `nobodyIsServedUnderANumberThatItsHolderHasLeftWhileTheAgentIsDown` in `BoundPortsTest`, which were expected to fail, and `aNumberedPortIsSealedOnlyAfterTheRaise`.
+
+**The cost** is that of a named interface, for every virtual one: three entries of table 0, one of table 6 and one of table 7.
+
+## What is left
+
+A network card gets no seal, since the switch at its other end may speak LACP, and would take the answers for consent to a bond. A bond needs its members' liveness for its failover. Open vSwitch's own devices, such as patch ports, were not tried.
+`BoundPortsTest.norUnderThatOfANetworkCard` shows that as a known bug. The seal is also only the absence of liveness, so a newcomer that is given passive LACP too is taken for the old interface.

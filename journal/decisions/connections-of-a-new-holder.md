@@ -41,8 +41,37 @@ The agent forgets before the flip, so no packet of the new version meets an old 
 - A request that a new machine sends before its commit is in force can lose its reply.
 - A built-in switch that has run since before this release empties the whole zone instead.
 
+## A late edge
+
+The old holder sends until its own edge has flipped, which takes any time if that agent is down. A far edge that had flipped learnt those connections again.
+
+| option | outcome |
+|---|---|
+| Flip the old holder's edge first | A mute edge would then keep every other from the commit |
+| Forget again once the late edge has flipped | It leaks until then, and cuts the new holder's own connections |
+| Drop the address's packets of older versions | The packet would be handled by neither version as a whole |
+| **Deliver them, and keep them from the tracker** | Chosen. The others were worked out on paper |
+
+From level 14 the ledger also notes the prefixes that attachments give up, for as long as an edge may stamp a version that has them. A prefix that an attachment gets in that time is *displaced*, whether in the same commit or a later one.
+With its flip each edge gets `FormerHolderEntries` for it, one for each set bit of the version, which end the copy that a delivery would commit. A port's own entries used to erase the stamp before the delivery, and now only set its group bit.
+We first cleared its local bit instead. But the tracker gives a held copy of a fragment back to its next caller, and a source without that bit can pass for a packet that has yet to be stamped.
+
+It costs a stored prefix for each removed machine of a tracked tenant, until that commit is in force, and a bundle in place of a plain flip when an address is handed over.
+The tests are `ConnectionOpenersTest.itLearnsNothingFromTheLastHolderWhoseEdgeIsLate`, which was expected to fail, and `AddressTakingsTest`.
+
+## An attachment that names its addresses (Y10a)
+
+One that had none counted as a new holder of those that it got, and lost its connections. From level 14 it is none, if it is the same host at the same place, no attachment had the address, and a rule already delivered the address to it. It then gets nothing that it didn't get before.
+
+## A restore (TF4)
+
+The ledger doesn't know the lost history's holders, and a listing shows only digests. But each edge knows its own. So its answer to a restore's prepare names the addresses whose holders differ there, and `LostHolders` puts them all into every edge's flip.
+Emptying the zones of all renewed tenants would have cut connections that a restore promises to keep. The tests are `RestoreTest.everyEdgeForgetsTheConnectionsOfAnAddressThatHadAnotherHolder` and `NewHoldersTest.aRestoresPrepareNamesTheAddressesThatItGivesBack`.
+
 ## What is left
 
-- If one commit hands an address over, and the old holder's edge flips later than a far edge, what the old holder sends meanwhile is remembered there. Only a mark would close that. [The known issues](../../docs/known-issues.md) have it.
+- An address that passes between a machine and a gateway around it is not displaced. That would put entries on every edge for each machine that such a tenant adds or removes. A test shows it.
+- A switch holds 16,384 such entries at most, and the ledger notes about 1,024 given-up prefixes for a tenant.
+- The user-space tracker [can't forget a ping of IPv6](../bugs/forgetting-a-ping-aborted-the-switch.md).
 - An attachment that names no addresses holds none, and a machine with neither `mac` nor `interface` that takes another's place in one commit is taken for the same.
-- A restore that gives an address back to an earlier holder names nothing.
+- A restore hears nothing from a switch that it goes on without, nor from an edge that was flipped before the restore's owner changed.

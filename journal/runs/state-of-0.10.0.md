@@ -22,7 +22,7 @@ Each author ran the script that had shown the bug, where there was one, and it p
 | The older levels | 11-N3, 11-N4, OP4 | |
 
 [The new testers](tests-for-0.10.0.md) made 20 finds, which are the TR, TO and TC above. TC2, TC4 and TO7 are untouched.
-The cure for 3-T24 was [built and taken back](../bugs/icmp-error-outlives-its-rule.md#a-cure-that-was-built-and-taken-back), since it needs a format level.
+The cure for 3-T24 was [built and taken back](../bugs/icmp-error-outlives-its-rule.md#gateways), since it needs a format level.
 
 ## Where the fixes depart from the plan
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
 import dev.hitless.controller.core.work.JobScheduler;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.network.apply.CopyMark;
 import dev.hitless.policy.Action;
@@ -116,6 +117,17 @@ class NetworkCommitTest {
     overwriting.getCompileBuilder().setOverwrite(true);
     send(overwriting);
     assertThat(addressingAt(1)).doesNotContain("dhcp");
+  }
+
+  @Test
+  void soIsOneWhoseAttachmentIsRemovedAndComesBackWithoutDhcp() {
+    send(file(LEASING));
+    assertThat(send(file("{tenant: shop, endpoints: {}}")).hasCommitted()).isTrue();
+
+    send(file(NAMING_MACS));
+
+    String addressing = addressingAt(1);
+    KnownBug.shows("PK8", "dhcp ended", () -> assertThat(addressing).contains("dhcp ended"));
   }
 
   @ParameterizedTest

@@ -10,9 +10,12 @@ import dev.hitless.network.compile.ForgedErrors;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.Condition;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Match;
+import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.TenantId;
@@ -24,6 +27,7 @@ import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Compile;
 import dev.hitless.wire.peer.Stage;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -220,6 +224,21 @@ class TakingAwayTest {
   @Test
   void aMachineInsideAGatewaysPrefixIsRemovedFromItsOwnFullSwitch() {
     commit(file(WITH_GATEWAY));
+    fill(false);
+
+    Answer answer = send(setting("vm-21", "null"));
+
+    KnownBug.shows(
+        "LI4", "TABLE_FULL", () -> assertThat(answer.hasCommitted()).as("%s", answer).isTrue());
+  }
+
+  @Test
+  void soIsOneThatABlockNames() {
+    commit(file(FILE));
+    var fromIt = Match.of(List.of(Condition.of(MatchField.IP_SRC, Prefix.parse("10.0.0.21"))));
+    Change block =
+        new Change.Builder().put(Bench.LEAF, new Rule(3_000, fromIt, Action.DROP)).build(false);
+    commit(call(SHOP, block));
     fill(false);
 
     Answer answer = send(setting("vm-21", "null"));

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.hitless.cli.ForeignFabric.Namespace;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.lab.JsonFiles;
 import dev.hitless.lab.Waiting;
 import dev.hitless.lab.hosts.HostsTour;
@@ -410,7 +411,10 @@ class AdoptionIT {
         .contains("to port 445", "the guard smb")
         .doesNotContain("the guard other");
     assertThat(adopt("compare", "shop").exitedWith(3)).contains("the guard smb");
+    String said = adopt("back", "shop", "--switch=leaf-1").succeeded();
+    KnownBug.shows("TO2", "guard", () -> assertThat(said).contains("guard"));
     hitless("guard", "remove", "smb").succeeded();
+    adopt("move", "shop").succeeded();
     adopt("back", "shop").succeeded();
 
     fabric.ofctl("leaf-1", "mod-port br0 49 no-forward");

@@ -1,5 +1,6 @@
 package dev.hitless.agent.core.hosts;
 
+import dev.hitless.policy.Addressing;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Prefix;
@@ -10,6 +11,9 @@ import java.util.Optional;
 
 /** One thing that a router advertisement tells a host, which keeps it until it is told not to. */
 sealed interface Announcement {
+  /** With so many, all that a host is told is within {@link Withdrawals#MAX_PER_HOST}. */
+  int MAX_FURTHER_SUBNETS = 4;
+
   record DefaultRoute() implements Announcement {}
 
   record OnLink(Prefix subnet) implements Announcement {}
@@ -38,9 +42,25 @@ sealed interface Announcement {
     if (subnet.prefix().length() == Long.SIZE && at.addressing().addresses().contains(own)) {
       all.add(new OwnAddress(own));
     }
+    for (Prefix address : ownAddressesBeyond(subnet, at)) {
+      all.add(new OwnAddress(address));
+      if (!isRouted) {
+        all.add(new OnLink(address.withLength(Long.SIZE)));
+      }
+    }
     dhcp.dns().forEach(server -> all.add(new DnsServer(server)));
     dhcp.mtu().ifPresent(_ -> all.add(new Mtu()));
     return all;
+  }
+
+  /** An attachment names one subnet, but an address that SLAAC makes shows its own /64. */
+  static List<Prefix> ownAddressesBeyond(Subnet subnet, Attachment at) {
+    return at.addressing().addresses(IpVersion.V6).stream()
+        .filter(each -> each.isSingle() && each.low() == interfaceIdOf(at))
+        .filter(each -> !subnet.prefix().contains(each))
+        .filter(each -> each.high() != Addressing.IPV6_ROUTER.high())
+        .limit(MAX_FURTHER_SUBNETS)
+        .toList();
   }
 
   /** The half of its address that a host makes from its Ethernet address (RFC 4291). */

@@ -31,7 +31,8 @@ public final class Ipv6Router {
   private static final int ROUTE_SECONDS = 0xffff;
 
   private static final long ALL_NODES_MAC = 0x3333_0000_0001L;
-  private static final int MAX_ADVERTISEMENT_BYTES = 256 + 32 * Withdrawals.MAX_PER_HOST;
+  private static final int MAX_ADVERTISEMENT_BYTES =
+      256 + 32 * (Withdrawals.MAX_PER_HOST + Announcement.MAX_FURTHER_SUBNETS);
 
   /**
    * Short, since a new agent knows no prefix that was lost long before it. A host still uses an
@@ -124,12 +125,18 @@ public final class Ipv6Router {
     out.putLong(
         NeighbourDiscovery.option(NeighbourDiscovery.SOURCE_MAC, PipelineLayout.GATEWAY_ADDRESS));
     if (hasLease(at)) {
-      boolean isAutonomous = present.stream().anyMatch(Announcement.OwnAddress.class::isInstance);
-      putPrefix(
-          out,
-          at.addressing().subnet(IpVersion.V6).orElseThrow().prefix(),
-          (isRouted ? 0 : ON_LINK) | (isAutonomous ? AUTONOMOUS : 0),
-          DhcpServer.LEASE_SECONDS);
+      Subnet subnet = at.addressing().subnet(IpVersion.V6).orElseThrow();
+      boolean isAutonomous =
+          present.stream()
+              .anyMatch(
+                  each ->
+                      each instanceof Announcement.OwnAddress(Prefix own)
+                          && subnet.prefix().contains(own));
+      int onLink = isRouted ? 0 : ON_LINK;
+      int seconds = DhcpServer.LEASE_SECONDS;
+      putPrefix(out, subnet.prefix(), onLink | (isAutonomous ? AUTONOMOUS : 0), seconds);
+      Announcement.ownAddressesBeyond(subnet, at)
+          .forEach(own -> putPrefix(out, own.withLength(Long.SIZE), onLink | AUTONOMOUS, seconds));
       dhcpOf(at).mtu().ifPresent(mtu -> putMtu(out, mtu));
       putDns(out, dhcpOf(at).dns(), DhcpServer.LEASE_SECONDS);
     }

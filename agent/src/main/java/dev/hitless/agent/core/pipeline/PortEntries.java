@@ -47,9 +47,15 @@ public final class PortEntries {
   /** The bit that makes an address local, which every stamp has. */
   private static final long STAMPED = 0x0200L << 32;
 
-  /** It leaves the version, for the {@link FormerHolderEntries}. */
-  private static final FlowAction UNSTAMP =
-      new Load(Field.ETH_SRC, Long.numberOfTrailingZeros(STAMPED), 1, 0);
+  /** The bit that makes an address a group's, which no stamp has. */
+  private static final long DIVERTED = 0x0100L << 32;
+
+  /**
+   * It leaves the version, for the {@link FormerHolderEntries}. It also leaves the source local, so
+   * that no copy which the tracker gives back passes for a packet that has yet to be stamped.
+   */
+  private static final FlowAction MARK_DIVERTED =
+      new Load(Field.ETH_SRC, Long.numberOfTrailingZeros(DIVERTED), 1, 1);
 
   /**
    * The numbers that serve a port, the preferred one first.
@@ -91,7 +97,7 @@ public final class PortEntries {
             .forEach(number -> entering.put(number, enteringAs(port, number)));
       }
       if (!numbers.equals(List.of(port)) || (isSealed && isLevel14)) {
-        flows.add(diverting(port, isLevel14 ? UNSTAMP : new SetField(Field.ETH_SRC, 0)));
+        flows.add(diverting(port, isLevel14));
         flows.add(leaving(port, each.getValue()));
       }
     }
@@ -145,7 +151,7 @@ public final class PortEntries {
   }
 
   public static boolean areOfLevel14(List<Flow> fixtures) {
-    return fixtures.stream().anyMatch(flow -> isAt(flow) && flow.actions().contains(UNSTAMP));
+    return fixtures.stream().anyMatch(flow -> isAt(flow) && flow.actions().contains(MARK_DIVERTED));
   }
 
   /** The ports that are closed, or served by other numbers than their own. */
@@ -153,7 +159,10 @@ public final class PortEntries {
     Set<Flow> all = Set.copyOf(fixtures);
     return fixtures.stream()
         .filter(flow -> flow.table() == PipelineLayout.DELIVERY && flow.priority() == DELIVERING)
-        .filter(flow -> flow.match().equals(stampedFor(portOf(flow))))
+        .filter(
+            flow ->
+                List.of(stampedFor(portOf(flow)), undivertedFor(portOf(flow)))
+                    .contains(flow.match()))
         .map(PortEntries::portOf)
         .filter(port -> !all.contains(leaving(port, new Route(List.of(port), false, true, true))))
         .collect(Collectors.toSet());
@@ -230,14 +239,14 @@ public final class PortEntries {
   /**
    * The tenant's entry must write the addresses, and its output must not happen. No switch outputs
    * to the port that a packet came in by, so the packet is said to have come by that one, and goes
-   * through the table again without its stamp.
+   * through the table again with a source that is no stamp.
    */
-  private static Flow diverting(int port, FlowAction unstamp) {
+  private static Flow diverting(int port, boolean isLevel14) {
     return entry(
         PipelineLayout.DELIVERY,
         DELIVERING,
-        stampedFor(port),
-        unstamp,
+        isLevel14 ? undivertedFor(port) : stampedFor(port),
+        isLevel14 ? MARK_DIVERTED : new SetField(Field.ETH_SRC, 0),
         new SetInPort(port),
         new Resubmit(PipelineLayout.DELIVERY));
   }
@@ -264,6 +273,10 @@ public final class PortEntries {
    */
   private static FlowMatch stampedFor(int port) {
     return boundFor(port).with(Field.ETH_SRC, STAMPED, STAMPED);
+  }
+
+  private static FlowMatch undivertedFor(int port) {
+    return boundFor(port).with(Field.ETH_SRC, STAMPED, STAMPED | DIVERTED);
   }
 
   private static FlowMatch boundFor(int port) {

@@ -41,6 +41,18 @@ class Ipv6RouterTest {
   }
 
   @Test
+  void aSecondSubnetIsAdvertisedBesideTheFirst() {
+    give("2001:db8:0:1:5054:ff:fe00:101");
+    offersAfter(1);
+
+    give("2001:db8:0:2:5054:ff:fe00:101", "2001:db8:0:1:5054:ff:fe00:101");
+
+    assertThat(offersAfter(1)).as("withdrawals").isEmpty();
+    assertThat(offersAfter(600_000))
+        .containsExactly(new Offer(2, true, 1_800), new Offer(1, true, 1_800));
+  }
+
+  @Test
   void aFormerPrefixIsWithdrawnAtOnceAndUntilItWouldHaveLapsed() {
     give("2001:db8:0:1:5054:ff:fe00:101");
     assertThat(offersAfter(1)).hasSize(1);

@@ -28,6 +28,7 @@ import dev.hitless.policy.Addressing;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Condition;
 import dev.hitless.policy.Groups;
+import dev.hitless.policy.InterfaceIds;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
@@ -168,6 +169,35 @@ class ConnectionOpenersTest {
     boolean passed = !edge.carried(2, LINK, segment(2, 9, SYN | ACK)).isEmpty();
 
     KnownBug.shows("Y10", "the reply", () -> assertThat(passed).as("the reply").isFalse());
+  }
+
+  /** As after a restart of the server's switch. The client's edge still knows who opened it. */
+  @Test
+  void theWordOfTheClientsEdgeCrossesAPeering() throws IOException {
+    Attachment shops = PeeringTest.half("shop>bank", InterfaceIds.portsOf("shop>bank").getFirst());
+    Attachment banks = PeeringTest.half("bank>shop", InterfaceIds.portsOf("bank>shop").getFirst());
+    edge.commit(
+        Slice.of(
+            shops,
+            new Rule(150, when(MatchField.STAGE, 0, to(9), REPLY), Examples.forward(9).action()),
+            Examples.deliver(2, shops.port(), Attachment.UNTAGGED)));
+    Slice bank =
+        Slice.of(
+            banks,
+            Examples.attachment(2, VLAN),
+            new Rule(150, when(MatchField.STAGE, 0, to(9), REPLY), on(ALLOWED, false)),
+            new Rule(140, when(MatchField.STAGE, 0, to(9)), Action.DROP),
+            Examples.deliver(2, 2, VLAN),
+            Examples.deliver(9, banks.port(), Attachment.UNTAGGED));
+    edge.carryOut(Examples.write(1, 8, Examples.settled(1, bank)));
+    assertThat(edge.carried(LINK, 2, overTheLink(Edge.segmentOf(9, 8, 2, 2, SYN), true)))
+        .hasSize(1);
+    assertThat(edge.carried(2, LINK, Edge.segmentOf(2, 2, 9, 8, SYN | ACK))).hasSize(1);
+    assertThat(edge.carried(LINK, 2, overTheLink(segment(9, 2, ACK), true))).hasSize(1);
+
+    var replies = edge.carried(2, LINK, segment(2, 9, ACK));
+
+    KnownBug.shows("PK6", "the reply", () -> assertThat(replies).as("the reply").hasSize(1));
   }
 
   private static LiveSlice stamping(int version) {
@@ -439,8 +469,6 @@ class ConnectionOpenersTest {
     return flows()
         .lines()
         .filter(line -> line.startsWith("table_id=7,") && !line.contains("=02:00:00:00:00:07"))
-        // Seals come a moment after their ports' first attachments.
-        .filter(line -> !line.contains("bundle_load"))
         .count();
   }
 

@@ -34,6 +34,7 @@ import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.Validation;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
@@ -69,10 +70,12 @@ final class Edge implements AutoCloseable {
   private final Path folder;
   private final Map<Integer, Wire> wires = new HashMap<>();
   private final Map<Integer, Integer> taken = new HashMap<>();
+  private final Map<Integer, Integer> unsealed = new HashMap<>();
   final List<TakenAddresses> takings = new ArrayList<>();
   private AgentServer agent;
   private Peer peer;
   private int version;
+  private int level;
   private TenantState tenant = TenantState.NEW;
 
   Edge(Path folder) throws Exception {
@@ -95,7 +98,12 @@ final class Edge implements AutoCloseable {
     surveyAt(FormatLevel.SUPPORTED);
   }
 
-  private void surveyAt(int level) {
+  private void surveyAt(int next) {
+    level = next;
+    carryOutSurvey();
+  }
+
+  private void carryOutSurvey() {
     Order.Builder survey = Examples.survey(1, CAPACITY);
     survey.getSurveyBuilder().setLevel(level);
     assertThat(peer.ask(survey).join().hasSurveyed()).isTrue();
@@ -115,11 +123,13 @@ final class Edge implements AutoCloseable {
   private void plugAs(int port, int number) throws IOException {
     wires.put(port, site.own(Wire.plug(ovs, folder, "p" + port, number)));
     taken.put(port, 0);
+    unsealed.put(port, number);
   }
 
   void unplug(int port) throws IOException {
     awaitState(port, PortStatus.State.UP);
     ovs.vsctl("del-port", "p" + port);
+    unsealed.remove(port);
     awaitState(port, PortStatus.State.MISSING);
   }
 
@@ -158,6 +168,18 @@ final class Edge implements AutoCloseable {
     Order.Builder write = write(1, TENANT, live);
     write.getWriteBuilder().addAllTaken(takings);
     carryOut(write);
+    live.rows().forEach(row -> row.slice().attachments().forEach(at -> awaitSeal(at.port())));
+  }
+
+  /** It comes a moment after the port's first attachment, and would disturb a test's packets. */
+  private void awaitSeal(int port) {
+    if (Feature.SEALED_NUMBERS.isOnAt(level) && unsealed.remove(port) instanceof Integer number) {
+      await()
+          .atMost(Site.PATIENCE)
+          .pollInterval(Duration.ofMillis(10))
+          .until(() -> ovs.ofctl("dump-flows", "table=0").contains("members:" + number + ")"));
+      carryOutSurvey();
+    }
   }
 
   Report carryOut(Order.Builder write) {
@@ -269,6 +291,18 @@ final class Edge implements AutoCloseable {
   static byte[] ipv6ErrorAbout(byte[] frame, int from, int to) {
     var icmp = ByteBuffer.allocate(8 + frame.length - IP_AT).putLong(0x0104L << 48);
     return ipv6Packet(from, to, Match.ICMPV6, icmp.put(frame, IP_AT, frame.length - IP_AT), 2);
+  }
+
+  /** The first fragment of a datagram like {@link #ipv6Datagram}. */
+  static byte[] ipv6FirstFragment(int from, int to) {
+    byte[] whole = ipv6Datagram(from, to);
+    return ByteBuffer.allocate(whole.length + 8)
+        .put(whole, 0, IP_AT + 40)
+        .putLong((long) Match.UDP << 56 | 1L << 32 | 7)
+        .put(whole, IP_AT + 40, 8)
+        .putChar(IP_AT + 4, (char) 16)
+        .put(IP_AT + 6, (byte) Match.IPV6_FRAGMENT)
+        .array();
   }
 
   private static byte[] ipv6Packet(int from, int to, int ipProto, ByteBuffer data, int checksumAt) {

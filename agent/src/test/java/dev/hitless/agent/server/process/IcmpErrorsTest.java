@@ -7,6 +7,7 @@ import static dev.hitless.agent.server.process.Edge.ipv6ErrorAbout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.agent.Examples;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.frame.Probe;
 import dev.hitless.policy.Match;
@@ -146,6 +147,17 @@ class IcmpErrorsTest {
     assertThat(edge.carried(3, 1, ipv6ErrorAbout(ipv6Datagram(1, 2), 3, 1))).isEmpty();
     assertThat(edge.carried(2, 1, ipv6ErrorAbout(ipv6Datagram(1, 2), 2, 1))).hasSize(1);
     assertThat(edge.carried(1, 2, ipv6ErrorAbout(ipv6Datagram(2, 1), 1, 2))).hasSize(1);
+  }
+
+  @Test
+  void anErrorAboutAFragmentOfIpv6Passes() throws IOException {
+    edge.apply(fileWithOther(ITS_OWN).replaceAll("10\\.0\\.0\\.(\\d)", "'2001:db8::$1'"));
+    assertThat(edge.carried(1, 2, ipv6Datagram(1, 2))).hasSize(1);
+    assertThat(edge.carried(2, 1, ipv6ErrorAbout(ipv6Datagram(1, 2), 2, 1))).hasSize(1);
+
+    var errors = edge.carried(2, 1, ipv6ErrorAbout(Edge.ipv6FirstFragment(1, 2), 2, 1));
+
+    KnownBug.shows("PK4", "the error", () -> assertThat(errors).as("the error").hasSize(1));
   }
 
   @Test

@@ -179,7 +179,7 @@ class PeeringTest {
     return through(stages, BANK, out, attachment(2, 20), half(id, BANKS_PORT));
   }
 
-  private static Attachment half(String id, int port) {
+  static Attachment half(String id, int port) {
     var addressing =
         new Addressing(
             List.of(Prefix.parse("10.0.0.0/8"), Prefix.parse("fd00::/8")),

@@ -80,6 +80,25 @@ class TrackedFragmentsTest {
     KnownBug.shows("3-N7", "fragments", () -> assertThat(passed).as("fragments").isEqualTo(3));
   }
 
+  /** The agent keeps the cache empty like this during any tenant's flip. */
+  @Test
+  void noFragmentOfALongDatagramStaysInTheStoreWhileTheCacheIsEmpty() throws IOException {
+    edge.commit(allowing(1, 2));
+    edge.stopAgent();
+    edge.ovs.vsctl("set", "Open_vSwitch", ".", "other_config:flow-limit=0");
+    edge.ovs.appctl("revalidator/wait");
+    edge.ovs.appctl("revalidator/wait");
+    edge.ovs.appctl("revalidator/purge");
+
+    passing(1, 2, IntStream.generate(() -> FULL).limit(34).toArray());
+
+    String store = edge.ovs.appctl("dpctl/ipf-get-status", "-m");
+    KnownBug.shows(
+        "PK5",
+        "the store",
+        () -> assertThat(store).as("the store").doesNotContainPattern("state=(first|last|other)"));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 32, 33, 45, 64})
   void eachFragmentOfARequestAndItsReplyPassesOnce(int count) throws IOException {
