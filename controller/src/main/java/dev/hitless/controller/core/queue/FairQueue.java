@@ -213,4 +213,9 @@ public final class FairQueue {
     }
     return Optional.empty();
   }
+
+  /** Whether there are more small commits than the narrowest window holds. */
+  public boolean hasBacklog() {
+    return !narrow.isEmpty() || narrow.inFlightLimit.isStretched();
+  }
 }
