@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.controller.core.event.CallId;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.CoreSettings;
+import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Event;
 import dev.hitless.ledger.store.MemoryStore;
 import dev.hitless.ledger.store.Store;
@@ -47,6 +48,7 @@ class MassRefillTest {
       IntStream.range(0, SWITCHES).mapToObj(n -> new SwitchId("s" + n)).toList();
 
   private final Map<TenantId, List<SwitchId>> places = new HashMap<>();
+  private int scans;
 
   private static Fabric fabric() {
     var fabric = new Fabric.Builder();
@@ -71,6 +73,26 @@ class MassRefillTest {
     }
     calls.forEach(call -> assertThat(bench.await(call).hasCommitted()).isTrue());
     bench.runUntil(() -> active(bench) == 0);
+    return bench;
+  }
+
+  /** From then on it counts the scans of the store, by which whole tenants are read. */
+  private Bench loadedWithCacheOf(long bytes) {
+    var store = new MemoryStore();
+    InvocationHandler counting =
+        (_, method, arguments) -> {
+          scans += method.getName().equals("scan") ? 1 : 0;
+          return method.getName().equals("cacheBytes") ? bytes : method.invoke(store, arguments);
+        };
+    var counted =
+        (Store)
+            Proxy.newProxyInstance(
+                Store.class.getClassLoader(), new Class<?>[] {Store.class}, counting);
+    Bench bench = loaded(new Bench(_ -> counted, fabric(), 1));
+    // As after a start, no tenant is in memory.
+    bench.restore(bench.controllers.firstKey());
+    bench.run(1_000);
+    scans = 0;
     return bench;
   }
 
@@ -194,29 +216,33 @@ class MassRefillTest {
   }
 
   @Test
-  void oneSwitchIsRefilledAtOnceWithoutReadingWhatItsTenantsHaveElsewhere() {
-    var store = new MemoryStore();
-    int[] scans = {0};
-    InvocationHandler counting =
-        (_, method, arguments) -> {
-          scans[0] += method.getName().equals("scan") ? 1 : 0;
-          return method.invoke(store, arguments);
+  void forAllSwitchesEachTenantIsReadOnceAndMostlyByAWorker() {
+    Bench bench = reboot(loadedWithCacheOf(100 << 20));
+    int[] byWorkers = {0};
+    bench.meter =
+        (_, piece, work) -> {
+          int before = scans;
+          work.run();
+          byWorkers[0] += piece instanceof Effect.Compute ? scans - before : 0;
         };
-    var counted =
-        (Store)
-            Proxy.newProxyInstance(
-                Store.class.getClassLoader(), new Class<?>[] {Store.class}, counting);
-    Bench bench = loaded(new Bench(_ -> counted, fabric(), 1));
+    finish(bench);
+
+    assertThat(scans).isBetween(TENANTS * 9 / 10, TENANTS * 11 / 10);
+    assertThat(byWorkers[0]).isGreaterThan(TENANTS / 2);
+  }
+
+  @Test
+  void oneSwitchIsRefilledAtOnceWithoutReadingWhatItsTenantsHaveElsewhere() {
+    Bench bench = loadedWithCacheOf(4_000);
     FakeAgent agent = bench.agent(ALL.getFirst());
     var before = Map.copyOf(agent.slices);
     cutThePower(bench, ALL.getFirst());
-    scans[0] = 0;
 
     bench.connect(ALL.getFirst());
     bench.runUntil(() -> !agent.slices.isEmpty());
 
     assertThat(agent.slices).isEqualTo(before);
-    assertThat(scans[0]).isLessThan(before.size() / 10);
+    assertThat(scans).isLessThan(before.size() / 10);
   }
 
   @Test

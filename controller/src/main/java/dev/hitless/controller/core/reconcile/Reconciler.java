@@ -9,11 +9,11 @@ import dev.hitless.controller.core.rollout.LoneRepairs;
 import dev.hitless.controller.core.rollout.Rollouts;
 import dev.hitless.controller.core.switches.AgentSessions;
 import dev.hitless.controller.core.switches.SurveyScheduler;
+import dev.hitless.controller.core.work.JobScheduler;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.DigestKeys;
 import dev.hitless.wire.agent.ListSlices;
@@ -78,16 +78,14 @@ public final class Reconciler {
   private final RepairQueue refills;
   private final RefillGate gate;
   private final LoneRepairs loneRepairs;
-
-  /** Of the tenants that the queues have come to. Only the store has a name by its number. */
-  private final Map<TenantNumber, Optional<TenantId>> names = new HashMap<>();
-
+  private final RepairReader reader;
   private long lastFlushMs;
   private long nextCheckMs;
 
   public Reconciler(
       LedgerReplica replica,
       AgentSessions sessions,
+      JobScheduler jobScheduler,
       Outbox out,
       CoreSettings coreSettings,
       Rollouts rollouts) {
@@ -96,6 +94,7 @@ public final class Reconciler {
     this.out = out;
     this.rollouts = rollouts;
     loneRepairs = new LoneRepairs(replica, sessions, out, coreSettings);
+    reader = new RepairReader(replica, jobScheduler);
     gate = new RefillGate(replica, sessions, out);
     repairs =
         new RepairQueue(
@@ -162,10 +161,11 @@ public final class Reconciler {
     if (queuedRepairs() > 0 && !sessions.doubtsLedger()) {
       double share =
           Math.max(1.0, replica.ownedShards().size()) / replica.ledger().ownership().shardCount();
+      reader.readAhead(refills.switchCount(), refills.front());
       refills.release(elapsedMs, share);
       repairs.release(elapsedMs, share);
-      if (repairs.size() + refills.size() == 0 && !names.isEmpty()) {
-        names.clear();
+      if (repairs.size() + refills.size() == 0) {
+        reader.clear();
       }
     }
     if (out.nowMs() >= nextCheckMs) {
@@ -273,6 +273,7 @@ public final class Reconciler {
     // Commits may have put a few slices on a blank switch before it was listed.
     RepairQueue queue =
         2 * missing.size() > owned.size() || missing.size() >= MANY_SLICES ? refills : repairs;
+    missing.forEach(reader::expect);
     missing.forEach(number -> enqueue(queue, id, number, true));
     sessions
         .suspectSlices()
@@ -308,27 +309,13 @@ public final class Reconciler {
     queue.add(id, new Repair(number, missing, firm, false));
   }
 
-  /**
-   * It may lack its slices on other switches. Reading it whole costs as much as reading six of them
-   * apart, and so is worth it only while most switches are being refilled.
-   */
-  private Optional<Tenant> find(TenantNumber number, SwitchId on) {
-    Ledger ledger = replica.ledger();
-    boolean whole = 2 * refills.switchCount() > ledger.fabric().switches().size();
-    return names
-        .computeIfAbsent(number, ledger::nameOf)
-        .flatMap(name -> whole ? ledger.tenant(name) : ledger.tenantAsOn(name, on))
-        .filter(named -> named.number().equals(number))
-        .or(() -> ledger.tenant(number));
-  }
-
-  /** Only a rollout knows what to try after a failure, and when. */
+  /** Only a rollout knows what to try after a write was declined, and when. */
   private void rewrite(SwitchId id, Tenant tenant, Repair repair) {
     if (!repair.missing()
-        || repair.hasFailed()
+        || repair.wasDeclined()
         || tenant.isUnfinished()
         || rollouts.isActive(tenant.id())
-        || !loneRepairs.send(tenant, id, () -> refills.add(id, repair.afterFailure()))) {
+        || !loneRepairs.send(tenant, id, declined -> refills.add(id, repair.again(declined)))) {
       rollouts.repair(tenant.id(), id, repair.missing());
     }
   }
@@ -340,7 +327,7 @@ public final class Reconciler {
       return 0;
     }
     out.count(CoreCounters.Name.SLICES_SUSPECTED);
-    Optional<Tenant> tenant = find(repair.tenant(), id);
+    Optional<Tenant> tenant = reader.find(repair.tenant(), id);
     if (tenant.isPresent()) {
       LiveSlice.Size size = tenant.get().sliceOn(id).size();
       rewrite(id, tenant.get(), repair);

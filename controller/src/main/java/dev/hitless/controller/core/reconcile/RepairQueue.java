@@ -50,9 +50,9 @@ final class RepairQueue {
    * @param firm whether the slice is known to be wrong, so that its being found right later shows
    *     that another write has mended it
    */
-  record Repair(TenantNumber tenant, boolean missing, boolean firm, boolean hasFailed) {
-    Repair afterFailure() {
-      return new Repair(tenant, missing, firm, true);
+  record Repair(TenantNumber tenant, boolean missing, boolean firm, boolean wasDeclined) {
+    Repair again(boolean declined) {
+      return new Repair(tenant, missing, firm, declined);
     }
   }
 
@@ -122,6 +122,11 @@ final class RepairQueue {
 
   int switchCount() {
     return lanes.size();
+  }
+
+  /** How far the switches have come through their tenants. */
+  TenantNumber front() {
+    return new TenantNumber((int) front);
   }
 
   int sizeOf(SwitchId id) {
