@@ -1,5 +1,6 @@
 package dev.hitless.ledger.state;
 
+import com.google.common.collect.ImmutableSortedSet;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Policy;
@@ -47,13 +48,13 @@ public final class Tenant {
   private long revision;
   private List<Policy> live = List.of(Policy.NONE);
   private @Nullable Wave open;
-  private SortedSet<SwitchId> leftovers = Collections.emptySortedSet();
-  private SortedSet<SwitchId> harmless = Collections.emptySortedSet();
-  private SortedSet<SwitchId> blocking = Collections.emptySortedSet();
-  private SortedSet<SwitchId> lagging = Collections.emptySortedSet();
+  private SortedSet<SwitchId> leftovers = ImmutableSortedSet.of();
+  private SortedSet<SwitchId> harmless = ImmutableSortedSet.of();
+  private SortedSet<SwitchId> blocking = ImmutableSortedSet.of();
+  private SortedSet<SwitchId> lagging = ImmutableSortedSet.of();
 
   /** The leftovers that have been sent nothing since they held the slice of their pin's first. */
-  private SortedSet<SwitchId> asPinned = Collections.emptySortedSet();
+  private SortedSet<SwitchId> asPinned = ImmutableSortedSet.of();
 
   /**
    * The switches that the open wave changes and that could not have lagged when it began. Null if
@@ -63,10 +64,10 @@ public final class Tenant {
 
   private MissedTenures missedTenures = MissedTenures.NONE;
   private Stamps stamps = Stamps.UNSHARED;
-  private SortedSet<SwitchId> untidy = Collections.emptySortedSet();
+  private SortedSet<SwitchId> untidy = ImmutableSortedSet.of();
   private SortedMap<SwitchId, Pin> pins = Collections.emptySortedMap();
   private Version inForce = Version.NONE;
-  private SortedSet<SwitchId> unclosed = Collections.emptySortedSet();
+  private SortedSet<SwitchId> unclosed = ImmutableSortedSet.of();
   private Version announced = Version.NONE;
   private Version flipped = Version.NONE;
   private boolean inForceExact;
@@ -531,9 +532,7 @@ public final class Tenant {
                     || shutOut.contains(each)
                     || isolatedSwitches.isShutOut(each, wave.result(), fabric));
     SortedSet<SwitchId> stillHarmless =
-        continuesSeries(wave.result())
-            ? without(harmless, needsNoSeries)
-            : Collections.emptySortedSet();
+        continuesSeries(wave.result()) ? without(harmless, needsNoSeries) : ImmutableSortedSet.of();
     Predicate<SwitchId> losesItsSeries =
         each -> lagging.contains(each) && harmless.contains(each) && !stillHarmless.contains(each);
     return changed(
@@ -858,25 +857,22 @@ public final class Tenant {
   }
 
   private static SortedSet<SwitchId> union(SortedSet<SwitchId> set, Collection<SwitchId> more) {
-    if (more.isEmpty()) {
-      return set;
-    }
-    var union = new TreeSet<>(set);
-    union.addAll(more);
-    return frozen(union);
+    return set.containsAll(more)
+        ? set
+        : ImmutableSortedSet.<SwitchId>naturalOrder().addAll(set).addAll(more).build();
   }
 
   private static SortedSet<SwitchId> without(SortedSet<SwitchId> set, Predicate<SwitchId> gone) {
-    if (set.isEmpty() || set.stream().noneMatch(gone)) {
+    if (set.isEmpty()) {
       return set;
     }
-    var rest = new TreeSet<>(set);
-    rest.removeIf(gone);
-    return frozen(rest);
+    var rest = new ArrayList<>(set);
+    return rest.removeIf(gone) ? ImmutableSortedSet.copyOf(rest) : set;
   }
 
+  /** An array is quicker to copy and to search than a tree, and every record does both. */
   private static SortedSet<SwitchId> frozen(SortedSet<SwitchId> set) {
-    return set.isEmpty() ? Collections.emptySortedSet() : Collections.unmodifiableSortedSet(set);
+    return ImmutableSortedSet.copyOfSorted(set);
   }
 
   private static <V> SortedMap<SwitchId, V> frozen(SortedMap<SwitchId, V> map) {
