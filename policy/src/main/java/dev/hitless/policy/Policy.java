@@ -124,6 +124,18 @@ public final class Policy {
     return Arrays.stream(slices).mapToLong(Slice::byteCount).sum();
   }
 
+  /** The entries of its slices that are not the very objects which that policy has. */
+  @SuppressWarnings("ReferenceEquality") // An equal copy takes memory too.
+  public long entriesNotSharedWith(Policy other) {
+    long entries = 0;
+    for (int index = 0; index < switches.length; index++) {
+      Slice theirs =
+          switches == other.switches ? other.slices[index] : other.sliceOn(switches[index]);
+      entries += slices[index] == theirs ? 0 : slices[index].size();
+    }
+    return entries;
+  }
+
   /** The switches that have a rule which sends towards that one. */
   public Stream<SwitchId> sendersTowards(SwitchId target, Fabric fabric) {
     int label = fabric.labels().of(target);

@@ -101,6 +101,7 @@ public final class LedgerReplica {
   private final Map<Long, Proposal> proposals = new LinkedHashMap<>();
   private final ClusterClock clocks;
   private final FlipTimes flips = new FlipTimes();
+  private final OldVersionBudget oldVersions = new OldVersionBudget();
   private final ParsedFiles parsedFiles = new ParsedFiles();
   private @Nullable Ledger ledger;
   private ClusterHealth verdict = ClusterHealth.NONE;
@@ -133,6 +134,10 @@ public final class LedgerReplica {
 
   public FlipTimes flips() {
     return flips;
+  }
+
+  public OldVersionBudget oldVersions() {
+    return oldVersions;
   }
 
   public ControllerId self() {

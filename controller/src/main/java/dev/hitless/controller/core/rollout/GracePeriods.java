@@ -1,6 +1,7 @@
 package dev.hitless.controller.core.rollout;
 
 import dev.hitless.controller.core.cluster.LedgerReplica;
+import dev.hitless.controller.core.cluster.OldVersionBudget;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.event.Outbox;
@@ -35,13 +36,18 @@ final class GracePeriods {
   private static final class Period {
     final Policy version;
     final long beganMs;
+
+    /** In the slices that the next live version doesn't share. */
+    final long entries;
+
     boolean served;
     boolean drained;
 
     /** Once it is drained. */
     long endsMs;
 
-    Period(Policy version, long beganMs) {
+    Period(Policy version, long beganMs, long entries) {
+      this.entries = entries;
       this.version = version;
       this.beganMs = beganMs;
     }
@@ -81,6 +87,7 @@ final class GracePeriods {
   private final SortedMap<Version, Period> periods = new TreeMap<>();
 
   private final List<Draining> draining = new ArrayList<>();
+  private long entries;
 
   GracePeriods(
       LedgerReplica replica,
@@ -103,7 +110,25 @@ final class GracePeriods {
 
   /** No edge stamps it any more, and none ever will: only the committed version is sent out. */
   void begin(Policy version, Tenant tenant) {
-    periods.computeIfAbsent(version.version(), old -> new Period(version, leftByMs(old, tenant)));
+    if (!periods.containsKey(version.version())) {
+      Policy next = tenant.live().get(tenant.live().indexOf(version) + 1);
+      periods.put(
+          version.version(),
+          new Period(
+              version, leftByMs(version.version(), tenant), version.entriesNotSharedWith(next)));
+      countEntries();
+    }
+  }
+
+  private void countEntries() {
+    long before = entries;
+    entries = periods.values().stream().mapToLong(period -> period.entries).sum();
+    replica.oldVersions().add(entries - before);
+  }
+
+  /** What the versions that wait take of the {@link OldVersionBudget}. */
+  long entries() {
+    return entries;
   }
 
   /** If the ledger knows it first, an earlier owner has seen it. That period gets some slack. */
@@ -114,7 +139,11 @@ final class GracePeriods {
   }
 
   void keepOnly(List<Policy> live) {
-    periods.keySet().removeIf(old -> live.stream().noneMatch(each -> each.version().equals(old)));
+    if (periods
+        .keySet()
+        .removeIf(old -> live.stream().noneMatch(each -> each.version().equals(old)))) {
+      countEntries();
+    }
     draining.removeIf(this::conclude);
   }
 
@@ -142,6 +171,8 @@ final class GracePeriods {
   void abandon() {
     draining.forEach(Draining::cancel);
     draining.clear();
+    periods.clear();
+    countEntries();
   }
 
   int size() {

@@ -455,6 +455,8 @@ final class Rollout {
     if (live >= LiveSlice.MAX_ROWS) {
       // Admission then holds each of them back, and names the edges.
       return isPinnedFull();
+    } else if (collector.isShortOfMemory() && !isPressed() && tenant.rollback().isEmpty()) {
+      return false;
     }
     return live <= UNPACED_VERSIONS
         || (timer.reached(times.lastBeginMs() + coreSettings.graceMs() / 16)

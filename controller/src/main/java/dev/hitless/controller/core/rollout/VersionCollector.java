@@ -133,6 +133,7 @@ final class VersionCollector {
     }
     if (isWanted()
         || gracePeriods.unservedCount() >= MAX_UNDRAINED
+        || replica.oldVersions().callsForDrain(gracePeriods.entries())
         || tenant.live().size() > LiveSlice.MAX_ROWS - BURST_VERSIONS
         || gracePeriods.unservedCountSince(out.nowMs() - BURST_MS) >= BURST_VERSIONS
         || replica.ledger().evicted().stream().anyMatch(id -> isHeldBy(tenant, id))) {
@@ -284,6 +285,11 @@ final class VersionCollector {
 
   boolean isUnhurried() {
     return gracePeriods.areResting() && !gracePeriods.hasUndrainedBefore(wantedBefore);
+  }
+
+  /** Whether its old versions take so much memory that a new wave should wait for some to go. */
+  boolean isShortOfMemory() {
+    return gracePeriods.size() > 1 && replica.oldVersions().isUsedUpFor(gracePeriods.entries());
   }
 
   /** How far apart waves should begin, as things are. */
