@@ -1,4 +1,5 @@
 # Large tenants' old versions filled the heap (LV1)
+<!-- topic: Bugs -->
 
 **Found by** a tester, who gave nine tenants of 8,400 machines an edit a second each. The controllers' heaps grew to all of their 6 GiB, and edits took up to 4.8 s.
 
