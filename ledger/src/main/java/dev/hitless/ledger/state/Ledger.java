@@ -773,6 +773,7 @@ public final class Ledger {
     return tenants.stored.summariesAfter(id, most);
   }
 
+  /** Any thread may ask. */
   public Optional<TenantId> nameOf(TenantNumber number) {
     return tenants.stored.nameOf(number);
   }
@@ -811,7 +812,7 @@ public final class Ledger {
     return tenants.on(id).liveLabels(id, tenants.untidyOn(id));
   }
 
-  /** Reads that slice alone. */
+  /** Reads that slice alone. Any thread may. */
   public Slice committedSlice(TenantId tenant, SwitchId on) {
     return tenants.stored.committedSlice(tenant, on);
   }

@@ -1,6 +1,7 @@
 package dev.hitless.ledger.state;
 
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.InterfaceIds;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
@@ -53,6 +54,21 @@ public final class PortUsers {
           .forEach(each -> users.put(each.place(), tenant.id()));
     }
     return users;
+  }
+
+  /**
+   * Those that may have an interface or a peering there, in the order of their numbers. No other
+   * tenant is read.
+   */
+  public List<TenantId> withInterfacesOn(SwitchId on) {
+    SwitchTotals totals = tenants.on(on);
+    return totals.tenantsByPlace().int2LongEntrySet().stream()
+        .filter(each -> Attachment.portOf(each.getIntKey()) >= InterfaceIds.FIRST_PORT)
+        .map(each -> new TenantNumber((int) each.getLongValue()))
+        .distinct()
+        .sorted()
+        .flatMap(number -> tenants.stored.nameOf(number).stream())
+        .toList();
   }
 
   /** In the order of their places. */

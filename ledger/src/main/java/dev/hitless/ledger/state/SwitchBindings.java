@@ -22,6 +22,7 @@ public final class SwitchBindings {
   private final Store store;
   private final Map<SwitchId, SwitchBinding> bySwitch = new HashMap<>();
   private final Map<DatapathId, SwitchId> byDatapath = new HashMap<>();
+  private long changes;
 
   SwitchBindings(Store store) {
     this.store = store;
@@ -37,6 +38,11 @@ public final class SwitchBindings {
 
   public SwitchBinding of(SwitchId id) {
     return bySwitch.getOrDefault(id, SwitchBinding.NONE);
+  }
+
+  /** Rises whenever any binding changes. Replicas differ in it. */
+  public long changes() {
+    return changes;
   }
 
   /** Whether an agent has ever been admitted there, perhaps on hardware that was then replaced. */
@@ -145,12 +151,14 @@ public final class SwitchBindings {
   }
 
   private void index(SwitchId id, SwitchBinding binding) {
+    changes++;
     bySwitch.put(id, binding);
     byDatapath.put(binding.datapath(), id);
   }
 
   private void remove(SwitchId id) {
     byDatapath.remove(of(id).datapath());
+    changes++;
     bySwitch.remove(id);
     store.delete(Keys.binding(id));
   }

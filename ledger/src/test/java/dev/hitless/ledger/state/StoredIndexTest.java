@@ -3,7 +3,9 @@ package dev.hitless.ledger.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.ledger.store.MemoryStore;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.InterfaceIds;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.TenantId;
@@ -35,6 +37,15 @@ class StoredIndexTest extends OneSwitchLedger {
     assertSameSums(started);
     assertThat(started.tenantsAfter(Optional.empty(), 1).getFirst().getRuleCount()).isEqualTo(3);
     assertThat(started.tenantsAfter(Optional.of(ACME), 100)).hasSize(OTHERS);
+  }
+
+  @Test
+  void onlyTheTenantsAtPortsOfInterfacesAreSearchedForPeerings() {
+    settle(
+        BOLT,
+        Slice.of(new Attachment(InterfaceIds.FIRST_PORT, Attachment.UNTAGGED, Attachment.NO_MAC)));
+
+    assertThat(ledger.portUsers().withInterfacesOn(LEAF)).containsExactly(BOLT);
   }
 
   @Test

@@ -91,6 +91,11 @@ final class AgentClaim {
     return judgedOn != null && judgedOn.binding().instance() == claim.getInstance();
   }
 
+  /** Likewise. */
+  boolean wasUnopposed() {
+    return judgedOn != null && judgedOn.refusal().isEmpty();
+  }
+
   /** Whatever was begun for it before comes to nothing. */
   int nextRound() {
     return ++round;

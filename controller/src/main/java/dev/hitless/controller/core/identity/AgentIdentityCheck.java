@@ -10,7 +10,9 @@ import dev.hitless.controller.core.event.StreamId;
 import dev.hitless.controller.core.identity.AgentClaim.State;
 import dev.hitless.controller.core.switches.AgentSessions;
 import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.SwitchBinding;
+import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Admit;
 import dev.hitless.wire.agent.Mark;
@@ -28,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stands between the agents' streams and {@code AgentSessions}, which hears only of those whose
@@ -44,6 +47,9 @@ public final class AgentIdentityCheck {
   /** A demoted agent says so at once, so an upgrade waits this long only if it hangs. */
   private static final long PREDECESSOR_TIMEOUT_MS = 250;
 
+  /** While none of this changes, the ledger has nothing new against a claim that it accepted. */
+  private record Basis(long fabricRevision, long bindingChanges, int level, ClusterId cluster) {}
+
   private final LedgerReplica replica;
   private final AgentSessions sessions;
   private final Outbox out;
@@ -53,6 +59,7 @@ public final class AgentIdentityCheck {
   private final Map<StreamId, AgentClaim> byStream = new HashMap<>();
   private final Map<SwitchId, List<AgentClaim>> bySwitch = new LinkedHashMap<>();
   private long nextExpiryMs;
+  private @Nullable Basis basis;
 
   public AgentIdentityCheck(
       LedgerReplica replica, AgentSessions sessions, PeerMessenger peerMessenger, Outbox out) {
@@ -126,15 +133,33 @@ public final class AgentIdentityCheck {
   /** A snapshot may hide that the record on its way has applied. */
   public void onRestored() {
     proposals.abandon();
+    basis = null;
     List.copyOf(bySwitch.keySet()).forEach(this::judgeAgain);
   }
 
   /** An administrator may have changed the fabric, or replaced some hardware. */
   public void onAdministered() {
-    bySwitch.keySet().stream()
-        .filter(id -> find(id, this::hasNewGrounds).isPresent())
-        .toList()
-        .forEach(this::judgeAgain);
+    Ledger ledger = replica.ledger();
+    var now =
+        new Basis(
+            ledger.fabricRevision(),
+            ledger.bindings().changes(),
+            ledger.ownership().level(),
+            ledger.clusterId());
+    boolean isAsBefore = now.equals(basis);
+    basis = now;
+    var due = new ArrayList<SwitchId>();
+    bySwitch.forEach(
+        (id, claimants) -> {
+          for (AgentClaim each : claimants) {
+            if (!(isAsBefore && each.state == State.ACCEPTED && each.wasUnopposed())
+                && hasNewGrounds(each)) {
+              due.add(id);
+              break;
+            }
+          }
+        });
+    due.forEach(this::judgeAgain);
   }
 
   private boolean hasNewGrounds(AgentClaim claimant) {

@@ -57,8 +57,7 @@ record LastWay(SwitchId leaving, Set<SwitchId> along, Ledger ledger) {
       return Optional.empty();
     }
     var halves = new LinkedHashSet<Peering>();
-    ledger.tenantsOn(leaving).stream()
-        .flatMap(number -> ledger.nameOf(number).stream())
+    ledger.portUsers().withInterfacesOn(leaving).stream()
         .filter(tenant -> !spared.contains(tenant))
         .flatMap(tenant -> ledger.committedSlice(tenant, leaving).attachmentsWithIds())
         .forEach(named -> Peering.withId(named.interfaceId()).ifPresent(halves::add));

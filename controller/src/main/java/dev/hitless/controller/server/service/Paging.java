@@ -3,6 +3,7 @@ package dev.hitless.controller.server.service;
 import dev.hitless.controller.server.api.LargeResponseLimit;
 import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.loop.CoreQueries;
+import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
@@ -10,13 +11,11 @@ import dev.hitless.wire.api.TenantSummary;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /** Sizes and tokens of pages. */
 final class Paging {
   private static final int TENANTS_AT_ONCE = 2_000;
-  private static final int SLICES_AT_ONCE = 50;
 
   private Paging() {}
 
@@ -42,20 +41,15 @@ final class Paging {
         .flatMap(List::stream);
   }
 
-  /** Likewise the committed slices on a switch, in the order of their tenants' numbers. */
+  /** The committed slices on a switch, in the order of their tenants' numbers. */
   static Stream<Map.Entry<TenantId, Slice>> slicesOn(CoreQueries coreQueries, SwitchId switchId) {
     LargeResponseLimit.awaitTurn();
-    return coreQueries.peek(core -> core.ledger().tenantsOn(switchId)).stream()
-        .gather(Gatherers.windowFixed(SLICES_AT_ONCE))
-        .map(
-            part ->
-                coreQueries.peek(
-                    core ->
-                        part.stream()
-                            .flatMap(each -> core.ledger().nameOf(each).stream())
-                            .map(id -> Map.entry(id, core.ledger().committedSlice(id, switchId)))
-                            .toList()))
-        .flatMap(List::stream)
+    var found =
+        coreQueries.peek(core -> Map.entry(core.ledger(), core.ledger().tenantsOn(switchId)));
+    Ledger ledger = found.getKey();
+    return found.getValue().stream()
+        .flatMap(each -> ledger.nameOf(each).stream())
+        .map(id -> Map.entry(id, ledger.committedSlice(id, switchId)))
         .filter(each -> !each.getValue().isEmpty());
   }
 
