@@ -114,7 +114,7 @@ public final class Controller {
     ticker = new LedgerClockTicker(replica, out);
     requestRouter = new RequestRouter(replica, agentSessions, peerMessenger, out, coreSettings);
     rollouts = new Rollouts(replica, agentSessions, peerMessenger, jobScheduler, out, coreSettings);
-    reconciler = new Reconciler(replica, agentSessions, out, coreSettings, rollouts);
+    reconciler = new Reconciler(replica, agentSessions, jobScheduler, out, coreSettings, rollouts);
     suspectSliceRecorder =
         new SuspectSliceRecorder(replica, agentSessions, out, reconciler::isBeingRefilled);
     underlay = new Underlay(replica, agentSessions, peerMessenger, jobScheduler, out, coreSettings);

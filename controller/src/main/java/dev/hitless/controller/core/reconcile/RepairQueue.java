@@ -41,7 +41,7 @@ final class RepairQueue {
   private static final int MIN_SLICES_PER_FLUSH = 256;
 
   /** Where other work makes flushes rare, each begins more, up to a limit. */
-  private static final int SLICES_PER_MS = 8;
+  private static final int SLICES_PER_MS = 4;
 
   private static final int MAX_SLICES_PER_FLUSH = 1_024;
   private static final int BLOCKED_CHECKED_PER_FLUSH = 64;
@@ -50,9 +50,9 @@ final class RepairQueue {
    * @param firm whether the slice is known to be wrong, so that its being found right later shows
    *     that another write has mended it
    */
-  record Repair(TenantNumber tenant, boolean missing, boolean firm, boolean hasFailed) {
-    Repair afterFailure() {
-      return new Repair(tenant, missing, firm, true);
+  record Repair(TenantNumber tenant, boolean missing, boolean firm, boolean wasDeclined) {
+    Repair again(boolean declined) {
+      return new Repair(tenant, missing, firm, declined);
     }
   }
 
@@ -122,6 +122,11 @@ final class RepairQueue {
 
   int switchCount() {
     return lanes.size();
+  }
+
+  /** How far the switches have come through their tenants. */
+  TenantNumber front() {
+    return new TenantNumber((int) front);
   }
 
   int sizeOf(SwitchId id) {
