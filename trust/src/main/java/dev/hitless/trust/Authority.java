@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.ASN1ObjectIdentifier;
+import org.bouncycastle.asn1.DERIA5String;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -179,7 +181,10 @@ public final class Authority {
         draft.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
       }
       if (isOneOfSeveral) {
-        SeveralControllers.noteIn(draft);
+        draft.addExtension(
+            new ASN1ObjectIdentifier(SeveralControllers.COMMENT),
+            false,
+            new DERIA5String("one of several controllers"));
       }
       PemFiles.writePair(folder, identity.name(), pair.getPrivate(), sign(draft, key));
     } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
