@@ -28,6 +28,7 @@ import dev.hitless.policy.RouteTable;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Mark;
+import dev.hitless.wire.agent.Survey;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -74,6 +75,7 @@ final class DriftRepair {
   private final InstalledRoutes routes;
   private final LearnedMacs macs;
   private final EntryForms forms;
+  private final FormerHolders formerHolders = new FormerHolders();
   private final EntryHold hold;
   private final BitSet due = new BitSet();
 
@@ -214,6 +216,7 @@ final class DriftRepair {
     cablingChecks.recall(fixtures);
     routes.recall(fixtures);
     forms.recall(fixtures);
+    formerHolders.recall(fixtures);
     ports.recall(fixtures);
     macs.recall(fixtures);
     ports.follow(fixtures(), level);
@@ -270,7 +273,7 @@ final class DriftRepair {
       fixtures = BaseFlows.droppingSecondTags(CacheKeyEntry.addTo(fixtures));
     }
     fixtures = settings == null ? fixtures : settings.guards().addTo(fixtures, ipv6);
-    fixtures = forms.addTo(macs.addTo(fixtures), ipv6);
+    fixtures = formerHolders.addTo(forms.addTo(macs.addTo(fixtures), ipv6));
     if (level != NO_LEVEL) {
       fixtures = ipv6.addTo(fixtures);
     }
@@ -283,8 +286,16 @@ final class DriftRepair {
     return forms.trackerFixtures(ipv6);
   }
 
+  FormerHolders formerHolders() {
+    return formerHolders;
+  }
+
   EntryForms forms() {
     return forms;
+  }
+
+  SwitchSettings settingsOf(Survey survey) {
+    return SwitchSettings.of(survey, capacity);
   }
 
   boolean isNews(SwitchSettings offered) {

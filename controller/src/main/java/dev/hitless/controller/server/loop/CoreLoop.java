@@ -8,6 +8,7 @@ import dev.hitless.controller.core.health.CoreProgress;
 import dev.hitless.controller.core.queue.CallMemoryPool;
 import dev.hitless.controller.server.api.AgreedTime;
 import dev.hitless.ledger.state.ReadAhead;
+import dev.hitless.wire.api.QueuedCommit;
 import dev.hitless.wire.peer.Call;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,8 @@ public final class CoreLoop implements Executor, AutoCloseable {
 
   /** Of new calls, after one batch. What they cost is spent in the flush, so time can't tell. */
   private static final int MAX_TURNS = 32;
+
+  private static final int MAX_CALLS_IN_TURNS = 1_024;
 
   /** While it is behind: enough to let in a token that sends little. */
   private static final int MIN_TURNS = 4;
@@ -117,7 +121,7 @@ public final class CoreLoop implements Executor, AutoCloseable {
     }
     boolean isLookup = call.getKind() != Call.Kind.COMMIT && call.getKind() != Call.Kind.VALIDATE;
     var line = new CallLines.Name(CallMemoryPool.tokenOf(call), isLookup);
-    boolean isTaken = newCalls.offer(line, call.getTenant(), identity, delivery);
+    boolean isTaken = newCalls.offer(line, call, identity, delivery);
     // An idle deciding thread would get there first.
     if (isTaken && backlog() > 1) {
       callReadAhead.offer(call);
@@ -129,6 +133,10 @@ public final class CoreLoop implements Executor, AutoCloseable {
   /** Whenever the core has a new ledger. */
   public void readCallsAhead(ReadAhead ledger) {
     callReadAhead.follow(ledger);
+  }
+
+  List<QueuedCommit> commitsInLines() {
+    return newCalls.commits();
   }
 
   /** Whether a commit of that token would wait too long, whichever its tenant is. */
@@ -227,27 +235,23 @@ public final class CoreLoop implements Executor, AutoCloseable {
       long spentNanos = System.nanoTime() - began;
       task = spentNanos < longest ? inbox.poll(spentNanos < longest / 2) : null;
     }
-    takeCommits(Math.min(core.roomForCommits(), MAX_COMMITS_TO_BEGIN));
+    int room = Math.min(core.roomForCommits(), MAX_COMMITS_TO_BEGIN);
+    takeTurns(room, room, newCalls::takeTurnOfCommits);
     long sinceTurnsNanos = System.nanoTime() - began + lastFlushNanos;
     long earned = MIN_TURNS + tasks / TASKS_PER_TURN + sinceTurnsNanos / NANOS_PER_TURN;
-    takeNewCalls(behind ? (int) Math.min(earned, MAX_TURNS) : MAX_TURNS);
+    int turns = behind ? (int) Math.min(earned, MAX_TURNS) : MAX_TURNS;
+    takeTurns(turns, MAX_CALLS_IN_TURNS, newCalls::takeTurn);
     flush();
   }
 
-  private void takeCommits(int wanted) {
-    for (int taken = 0; taken < wanted && newCalls.size() > 0; ) {
-      List<Runnable> turn = newCalls.takeTurnOfCommits();
+  private void takeTurns(int maxTurns, int maxCalls, Supplier<List<Runnable>> nextTurn) {
+    for (int turns = 0, calls = 0; turns < maxTurns && calls < maxCalls; turns++) {
+      List<Runnable> turn = newCalls.size() == 0 ? List.of() : nextTurn.get();
       if (turn.isEmpty()) {
         return;
       }
       turn.forEach(Runnable::run);
-      taken += turn.size();
-    }
-  }
-
-  private void takeNewCalls(int turns) {
-    for (int turn = 0; turn < turns && newCalls.size() > 0; turn++) {
-      newCalls.takeTurn().forEach(Runnable::run);
+      calls += turn.size();
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.hitless.controller.server.warmup.InProcessCluster;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.network.compile.Compiler;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.policy.Change;
@@ -100,6 +101,57 @@ class OutdatedPolicyTest {
       await()
           .atMost(TestCluster.PATIENCE)
           .until(() -> alarms(cluster.api(0)).contains("such as bank."));
+    }
+  }
+
+  @Test
+  void theAutomaticRollbackOfAnotherChangeLeavesTheRepliesTracked(@TempDir Path folder)
+      throws Exception {
+    try (var cluster = new TestCluster(folder, "c1")) {
+      String file = FILE.formatted("bank", 10, "true");
+      commitWithoutTracking(cluster, "bank", file);
+      var change =
+          CommitRequest.newBuilder()
+              .setTenant("bank")
+              .setNetwork(file.replace("8443", "8444"))
+              .setConfirmWithinMs(1)
+              .setTimeoutMs(60_000);
+      var operator =
+          OperatorGrpc.newBlockingStub(cluster.grpc(0, AdminToken.read(cluster.certificates())));
+      assertThat(operator.commit(change.build()).getVersion()).isEqualTo(2);
+      Rest admin = cluster.api(0);
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(() -> admin.get("/v1/tenants/bank").ok().get("version").asInt() == 3);
+
+      List<String> outdated =
+          admin.get("/v1/tenants?outdated=true").ok().findValuesAsText("tenant");
+
+      KnownBug.shows("11-N10", "bank", () -> assertThat(outdated).isEmpty());
+    }
+  }
+
+  @Test
+  void justAfterARaiseNoAnswerComesFromTheSearchOfTheLevelBefore(@TempDir Path folder)
+      throws Exception {
+    List<ControllerSettings> settings = InProcessCluster.in(folder, List.of("c1"));
+    Path note =
+        settings
+            .getFirst()
+            .dataDirectory()
+            .resolve("policies-checked-at-level-" + FormatLevel.LOWEST);
+    try (var cluster =
+        new TestCluster(settings, node -> TestCluster.foundAt(FormatLevel.LOWEST, node))) {
+      await().atMost(TestCluster.PATIENCE).until(() -> Files.exists(note));
+      commitWithoutTracking(cluster, "bank", FILE.formatted("bank", 10, "true"));
+      Rest admin = cluster.api(0);
+      admin.send("POST", "/v1/switches/dead/evict", "{}").ok();
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .untilAsserted(() -> admin.send("POST", "/v1/cluster/raise-level", "{}").ok());
+
+      assertThat(admin.get("/v1/tenants?outdated=true").ok().findValuesAsText("tenant"))
+          .containsExactly("bank");
     }
   }
 
