@@ -23,9 +23,11 @@ A planted bug that took away the timer of the wait was not caught by 100 seeds. 
 ## Longer, sooner, and out of a backlog's way
 
 In a full-size `cloud` of 0.10.0, only 149 of 6,200 writes in a second left with another. An owner there sends about as many rounds as the threshold of 150, and a stream gets its next write within 500 ms only one time in five.
+We took those for the causes, but mending them raised the figure only to 300. **No write of a tenant waited while any of its edges was pinned, or any of its switches in doubt.** Wide tenants make most of the writes, and 97% of their commits had a faulty switch.
 
 | change | why | cost |
 |---|---|---|
+| Only the pinned or doubted switch itself is written at once | No answer waits for the others | A new owner finds more flips unconfirmed, and repeats them |
 | An owner counts as busy from 30 rounds a second | Sharing pays long before a deciding thread is full | |
 | A write waits for up to 2 s | By a model with 0.4 urgent and 0.36 waiting writes a second on a stream, 30% of those that wait then need a message of their own, and not 70% | Old rules stay up to 4 s longer, where it was 1 s |
 | Four times a second, the waiting writes of a switch are released if its free room is under four times what they free | The room was judged only when the wait began, and for each tenant by itself | |

@@ -24,11 +24,16 @@ import org.junit.jupiter.api.Test;
 /** One owner, which commits on another switch keep busy while an old version is collected. */
 class WaitingWritesTest {
   private static final SwitchId BUSY = new SwitchId("busy");
+  private static final SwitchId SILENT = new SwitchId("silent");
   private static final TenantId TENANT = new TenantId("acme");
 
   private final Bench bench =
       new Bench(
-          new Fabric.Builder().add(LEAF, 100, false).add(BUSY, 20_000, false).build(),
+          new Fabric.Builder()
+              .add(LEAF, 100, false)
+              .add(BUSY, 20_000, false)
+              .add(SILENT, 100, false)
+              .build(),
           CoreSettings.DEFAULT,
           0);
   private int requests;
@@ -54,6 +59,26 @@ class WaitingWritesTest {
     assertThat(holdsOldVersion()).isTrue();
     runBusily(120);
 
+    assertThat(holdsOldVersion()).isFalse();
+  }
+
+  /** In a large fabric, nearly every wide tenant has one. */
+  @Test
+  void itWaitsBesideASilentEdgeToo() {
+    var edge = new Change.Builder().put(SILENT, new Attachment(1, 10, Attachment.NO_MAC));
+    bench.await(call(TENANT, edge.put(LEAF, rule(1)).build(true), Stage.IN_FORCE));
+    bench.disconnect(SILENT);
+    for (int priority = 2; priority <= 3; priority++) {
+      Change next = new Change.Builder().put(LEAF, rule(priority)).build(false);
+      bench.await(call(TENANT, next, Stage.COMMITTED));
+      bench.run(100);
+    }
+    assertThat(tenant().pins()).containsKey(SILENT);
+    runBusilyUntil(() -> tenant().live().size() == 2);
+
+    runBusily(100);
+    assertThat(holdsOldVersion()).isTrue();
+    runBusily(2_000);
     assertThat(holdsOldVersion()).isFalse();
   }
 
@@ -164,7 +189,10 @@ class WaitingWritesTest {
   }
 
   private CallId commit(TenantId tenant, SwitchId on, Entry only, Stage wait) {
-    Change change = new Change.Builder().put(on, only).build(true);
+    return call(tenant, new Change.Builder().put(on, only).build(true), wait);
+  }
+
+  private CallId call(TenantId tenant, Change change, Stage wait) {
     return bench.call(
         bench.controllers.firstKey(), Bench.commitOf(tenant, "r" + ++requests, change, wait));
   }

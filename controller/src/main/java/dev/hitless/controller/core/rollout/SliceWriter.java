@@ -160,11 +160,13 @@ final class SliceWriter {
     doubted.stream()
         .filter(id -> sessions.reaches(id) && find(id).map(SliceProgress::isSatisfied).orElse(true))
         .forEach(id -> suspect(id, false));
-    delay.begin(hurried || !doubted.isEmpty() || !tenant.pins().isEmpty());
+    delay.begin(hurried);
     var due = new ArrayList<SliceProgress>();
     for (SliceProgress sliceProgress : targets.values()) {
       if (isDue(sliceProgress)) {
-        if (!isAwaited(sliceProgress) && delay.delay(sliceProgress, tenant)) {
+        if (!isAwaited(sliceProgress)
+            && !doubted.contains(sliceProgress.id)
+            && delay.delay(sliceProgress, tenant)) {
           sessions
               .waitingWrites()
               .add(sliceProgress.id, onOtherWrite, sliceProgress.freedEntries());

@@ -55,6 +55,7 @@ final class WriteDelay {
     if (!allowed
         || !sliceProgress.isRoutine()
         || tenant.leftovers().contains(sliceProgress.id)
+        || tenant.pins().containsKey(sliceProgress.id)
         || (sliceProgress.isEdge() && isFarBehind(sliceProgress, tenant))
         || WaitingWrites.isNearlyFull(
             replica.ledger(), sliceProgress.id, sliceProgress.freedEntries())) {
