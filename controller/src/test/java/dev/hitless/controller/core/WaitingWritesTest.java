@@ -51,13 +51,30 @@ class WaitingWritesTest {
     bench.runUntil(() -> !tenant().isUnfinished());
   }
 
+  /** The two versions are collected together, which takes most of that time. */
   @Test
-  void itLeavesAloneAfterTwoSeconds() {
+  void noRuleOutlastsFourteenSecondsEvenInABacklog() {
+    bench.await(commit(TENANT, LEAF, rule(1), Stage.IN_FORCE));
+    bench.await(commit(TENANT, LEAF, rule(2), Stage.IN_FORCE));
+    long leftMs = bench.nowMs();
+    bench.run(1_500);
+    bench.await(commit(TENANT, LEAF, rule(3), Stage.IN_FORCE));
+    bench.run(11_500);
+    bench.slowDownWrites(BUSY, 20);
+
+    runInBacklog(leftMs + 13_950 - bench.nowMs());
+
+    assertThat(tenant().live()).hasSize(1);
+    assertThat(holdsOldVersion()).isFalse();
+  }
+
+  @Test
+  void itLeavesAloneWithinTwoSeconds() {
     replaceAndCollect(rule(1), Stage.IN_FORCE);
 
-    runBusily(1_900);
+    runBusily(1_500);
     assertThat(holdsOldVersion()).isTrue();
-    runBusily(120);
+    runBusily(400);
 
     assertThat(holdsOldVersion()).isFalse();
   }

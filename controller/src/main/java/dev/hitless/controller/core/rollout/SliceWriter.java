@@ -236,6 +236,10 @@ final class SliceWriter {
     }
   }
 
+  void onCollecting(long latestMs) {
+    delay.onCollecting(latestMs);
+  }
+
   /** Nothing more is sent. */
   void abandon() {
     abandoned = true;

@@ -59,6 +59,11 @@ final class VersionCollector {
   /** Each collection costs writes, so those that nobody waits for are made several at a time. */
   private static final long RESTING_GAP_MS = 1_600;
 
+  /**
+   * Old rules are promised to go within 2 s of their grace period's end. Their writes need some.
+   */
+  private static final long MAX_LATENESS_MS = 1_800;
+
   private final LedgerReplica replica;
   private final AgentSessions sessions;
   private final Outbox out;
@@ -269,6 +274,7 @@ final class VersionCollector {
       for (Version version : gracePeriods.over()) {
         progress.addCollect(version.value());
         collectedMs = out.nowMs();
+        sliceWriter.onCollecting(gracePeriods.firstEndMs() + MAX_LATENESS_MS);
       }
     }
   }

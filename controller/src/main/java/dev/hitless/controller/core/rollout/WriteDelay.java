@@ -10,7 +10,7 @@ import java.util.List;
 
 /** Decides which of a tenant's writes join the {@link WaitingWrites}, and until when. */
 final class WriteDelay {
-  /** A version's last flip may wait this long, and then its collection. A backlog doubles it. */
+  /** A write may wait this long. A backlog doubles it. */
   static final long MAX_MS = 2_000;
 
   /** An owner is busy from one round of writes a second for so much of its window. */
@@ -24,6 +24,7 @@ final class WriteDelay {
   private boolean allowed;
   private long untilMs;
   private boolean isProlonged;
+  private long collectByMs;
 
   WriteDelay(
       LedgerReplica replica,
@@ -50,10 +51,16 @@ final class WriteDelay {
     allowed = !ending && waiting.roundsPerSecond(out.nowMs()) >= busyRounds;
   }
 
+  /** Versions are about to be collected, whose rules may stay until then at the latest. */
+  void onCollecting(long latestMs) {
+    collectByMs = out.nowMs() < collectByMs ? Math.min(collectByMs, latestMs) : latestMs;
+  }
+
   /** For a write that no version's coming into force depends on. Returns whether it is to wait. */
   boolean delay(SliceProgress sliceProgress, Tenant tenant) {
     if (!allowed
         || !sliceProgress.isRoutine()
+        || (collects(sliceProgress, tenant) && timer.reached(collectByMs))
         || tenant.leftovers().contains(sliceProgress.id)
         || tenant.pins().containsKey(sliceProgress.id)
         || (sliceProgress.isEdge() && isFarBehind(sliceProgress, tenant))
@@ -68,6 +75,11 @@ final class WriteDelay {
   /** If so, the rollout is woken at its end. */
   boolean isUnderWay() {
     return !timer.reached(untilMs);
+  }
+
+  private static boolean collects(SliceProgress sliceProgress, Tenant tenant) {
+    return sliceProgress.freedEntries() > 0
+        || sliceProgress.proven().oldest().isBefore(tenant.live().getFirst().version());
   }
 
   /** It would soon be pinned. */
