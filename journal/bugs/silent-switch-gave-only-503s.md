@@ -6,8 +6,8 @@
 
 **The cause.** A commit is judged only when its tenant has no open wave. Until then its time counted as lost, even if a switch that it needs was silent all along. If that took a quarter of its time, which is 750 ms here, it got a 503 and not a refusal. Behind a tenant's other slow waves, every repeat fared the same.
 
-**The fix.** A switch that is found in the way counts for as long as it has been silent since the commit came.
+**The fix.** The time behind the tenant's own waves counts against a switch that is then found in the way, as far as it was silent. We first counted all time since the commit came. `QueueTest` rightly failed that, since a wait in the controllers' queue is their lateness.
 
 **The tests.** `LateCommitTest.aCommitBehindOthersIsRefusedForASwitchThatHasBeenSilentAllAlong`, which got five 503s in five attempts.
 
-**The cost.** None. A commit that gets no turn at all, or whose controller stands still for a quarter of its time, still gets a 503.
+**The cost.** None. A commit still gets a 503 if it loses a quarter of its time in the owner's queue, to the spacing of a busy tenant's waves, or while its controller stands still.

@@ -378,6 +378,11 @@ final class PendingCommits {
         && !Admission.isConfirmation(pendingCommit.call(), tenant);
   }
 
+  /** The open wave is being committed or aborted, after preparing for that long. */
+  void onWaveEnding(long waveMs) {
+    requests.values().forEach(pendingCommit -> pendingCommit.times.onWaveAhead(waveMs));
+  }
+
   void onWaveInTime() {
     marginMs = 0;
   }

@@ -328,6 +328,7 @@ final class Rollout {
 
   private void onWaveJudged(Wave wave, Optional<WaveStep> step) {
     boolean committing = step.orElse(null) instanceof WaveStep.Commit;
+    step.ifPresent(_ -> pendingCommits.onWaveEnding(out.nowMs() - times.phaseBeganMs()));
     if (committing) {
       pendingCommits.onWaveInTime();
       if (wouldEndDueRollback(wave)) {

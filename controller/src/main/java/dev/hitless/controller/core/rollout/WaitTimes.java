@@ -20,6 +20,7 @@ final class WaitTimes {
   private long forRoomMs;
   private long forRollbackMs;
   private long beginningMs;
+  private long behindWavesMs;
   private Wait wait = Wait.TURN;
   private long sinceMs;
 
@@ -54,6 +55,11 @@ final class WaitTimes {
     unprepared.forEach(id -> forSwitchMs.merge(id, spentMs, Long::sum));
   }
 
+  /** A wave of its tenant has taken that long to prepare, and it may have waited behind that. */
+  void onWaveAhead(long waveMs) {
+    behindWavesMs += wait instanceof Wait.Turn ? Math.min(waveMs, currentMs()) : 0;
+  }
+
   /** An earlier commit of its tenant has got room, so until now it has waited for its turn. */
   void onRoomWentAhead() {
     forRoomMs = 0;
@@ -77,12 +83,13 @@ final class WaitTimes {
           case Wait.Switches _, Wait.Declined _ -> currentMs();
           default -> 0;
         };
-    // A silent switch was in its way before that was found, and no repeat would do better.
+    long waitedMs = forSwitchMs.getOrDefault(id, 0L) + presentMs;
+    // Behind its tenant's waves it could not be judged, but a silent switch was in its way already.
     long silentMs =
         wait instanceof Wait.Switches
             ? Math.min(silentForMs.applyAsLong(id), clockMs.getAsLong() - arrivedMs)
             : 0;
-    return Math.max(forSwitchMs.getOrDefault(id, 0L) + presentMs, silentMs);
+    return Math.max(waitedMs, Math.min(silentMs, waitedMs + behindWavesMs));
   }
 
   /** What the ledger took to begin its waves, as far as any attempt would have needed that. */

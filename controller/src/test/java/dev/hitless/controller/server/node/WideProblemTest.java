@@ -39,8 +39,11 @@ class WideProblemTest {
               .formatted(forEach("{'switch': '%s', 'priority': 1, 'action': {'drop': true}}"));
       committing =
           Thread.startVirtualThread(
-              () ->
-                  catchThrowable(() -> admin.sendOnce("POST", "/v1/tenants/wide/commits", change)));
+              () -> {
+                var _ =
+                    catchThrowable(
+                        () -> admin.sendOnce("POST", "/v1/tenants/wide/commits", change));
+              });
       String token = AdminToken.read(cluster.certificates());
       var stating = new Metadata();
       stating.put(
