@@ -17,7 +17,9 @@ import dev.hitless.policy.Match;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Prefix;
+import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Validation;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -108,6 +110,29 @@ class SparingTest {
                           gateway.isEmpty() || edit.delete().attachmentCount() == 0 ? 0 : 1));
       assertThat(before.differenceTo(exact).edits().values()).anyMatch(it -> it.put().size() > 1);
     }
+  }
+
+  @Test
+  void soAreThoseOfATenantWithAWaypoint() {
+    start(n -> "leaf-" + n / 4 % 3, _ -> "a", RULES + "paths: {through: agg-0}");
+
+    assertThat(edit("{endpoints: {m1: null}}")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"leaf-0", "leaf-2"})
+  void soIsASecondPlace(String leaf) {
+    String second =
+        "  m1-next: {switch: %s, port: 2, vlan: 9, mac: \"02:00:00:00:00:01\", addresses: [10.0.0.1, \"fd00::1\"]}\n";
+    start(n -> "leaf-" + n / 4 % 3, _ -> "a", second.formatted(leaf) + RULES);
+
+    assertThat(edit("{endpoints: {m1-next: null}}")).isEmpty();
+
+    assertThat(policy.sliceOn(new SwitchId("leaf-0")).rules())
+        .filteredOn(rule -> rule.match().stage() == Action.Output.COPY_STAGE)
+        .extracting(Rule::action)
+        .containsExactly(Action.DROP, Action.DROP);
+    assertThat(policy.sliceOn(new SwitchId(leaf)).hasAttachment(2, 9)).isFalse();
   }
 
   @ParameterizedTest

@@ -233,7 +233,18 @@ class TakingAwayTest {
   }
 
   @Test
-  void soIsOneThatABlockNames() {
+  void aMachineLeavesAGroupOnAFullTable() {
+    commit(file(FILE));
+    fill(false);
+
+    Answer answer = send(setting("vm-21", machine(21, "")));
+
+    KnownBug.shows(
+        "LI4", "TABLE_FULL", () -> assertThat(answer.hasCommitted()).as("%s", answer).isTrue());
+  }
+
+  @Test
+  void aMachineThatABlockNamesIsRemovedFromAFullTable() {
     commit(file(FILE));
     var fromIt = Match.of(List.of(Condition.of(MatchField.IP_SRC, Prefix.parse("10.0.0.21"))));
     Change block =

@@ -11,9 +11,11 @@ import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
+import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
@@ -39,9 +41,7 @@ final class Moves {
         leaving.computeIfAbsent(first.switchId(), _ -> new HashSet<>()).add(deliveryTo(first));
         passOn(first, each, placement, added);
         for (IpVersion version : versions) {
-          added.put(
-              first.switchId(),
-              new Rule(Priorities.COPIES - 1, Match.of(COPIES).in(version), Action.DROP));
+          added.put(first.switchId(), droppingCopies(version));
         }
       }
     }
@@ -62,6 +62,27 @@ final class Moves {
               }
             });
     return added.build(true);
+  }
+
+  /**
+   * Those rules, where a place that has ceased to pass copies on still makes them, and drops them.
+   */
+  static List<Rule> keepingCopies(Slice present, List<Rule> rules) {
+    var kept = new LinkedHashSet<Rule>();
+    for (Rule rule : rules) {
+      boolean delivers = rule.action() instanceof Action.Output to && to.delivers();
+      if (delivers && !present.contains(rule) && present.contains(copying(rule))) {
+        kept.add(copying(rule));
+        kept.add(droppingCopies(rule.match().version()));
+      } else {
+        kept.add(rule);
+      }
+    }
+    return List.copyOf(kept);
+  }
+
+  private static Rule droppingCopies(IpVersion version) {
+    return new Rule(Priorities.COPIES - 1, Match.of(COPIES).in(version), Action.DROP);
   }
 
   private static Rule copying(Rule rule) {

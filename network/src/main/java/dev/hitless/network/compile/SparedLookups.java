@@ -85,9 +85,12 @@ final class SparedLookups {
           longestAround(region, next.keySet())
               .filter(entry -> !addresses.contains(entry) || holder.equals(Optional.of(entry)));
       // A longer entry would outrank the one that keeps a gateway's own packets from it.
+      boolean isLonger =
+          longestAround(region, kept.keySet()).map(Prefix::length).orElse(0)
+              > way.map(Prefix::length).orElse(0);
       boolean serves =
           actionFor(region, kept).equals(way.map(next::get))
-              && (longestAround(region, kept.keySet()).equals(way) || !isOfAGatewayHere(way));
+              && !(isLonger && isOfAGatewayHere(way));
       if (way.isPresent()
           && !serves
           && (addresses.contains(region) || !leadsNowhere(region, kept))) {

@@ -70,7 +70,7 @@ public final class Sparing {
     Slice present = inUse.sliceOn(id);
     Slice next = wanted.sliceOn(id);
     var had = new StagedRules(ForgedErrors.without(present.rules()));
-    var rules = new StagedRules(ForgedErrors.without(next.rules()));
+    var rules = new StagedRules(Moves.keepingCopies(present, ForgedErrors.without(next.rules())));
     rules.renumberAsIn(had);
     new SparedLookups(had, rules, next.attachments(), addresses, this::carriedBy).keepWhatServes();
     var entries = new ArrayList<Entry>(rules.all());

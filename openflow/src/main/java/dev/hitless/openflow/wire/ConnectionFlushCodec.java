@@ -1,5 +1,6 @@
 package dev.hitless.openflow.wire;
 
+import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.frame.ConnectionKey;
 import dev.hitless.openflow.frame.Ipv6Address;
 import io.netty.buffer.ByteBuf;
@@ -15,13 +16,17 @@ public final class ConnectionFlushCodec {
   private static final int TARGET = 1;
   private static final int SOURCE_PORT = 2;
   private static final int TARGET_PORT = 3;
+  private static final int ICMP_ID = 4;
+  private static final int ICMP_TYPE = 5;
+  private static final int ICMP_CODE = 6;
 
   private static final long MAPPED_IPV4 = 0xffffL << Integer.SIZE;
 
   private ConnectionFlushCodec() {}
 
   /**
-   * @param pattern for the direction in which they were opened. A zero matches anything
+   * @param pattern for the direction in which they were opened. A zero matches anything. For ICMP,
+   *     its ports are the id, and the type above the code
    */
   public static void write(ByteBuf out, int xid, int zone, ConnectionKey pattern) {
     int start = Messages.begin(out, Messages.EXPERIMENTER, xid);
@@ -33,8 +38,15 @@ public final class ConnectionFlushCodec {
           out.writeZero(4);
           address(out, SOURCE, pattern.isIpv6(), pattern.ipSrc());
           address(out, TARGET, pattern.isIpv6(), pattern.ipDst());
-          property(out, SOURCE_PORT, () -> out.writeShort(pattern.srcPort()));
-          property(out, TARGET_PORT, () -> out.writeShort(pattern.dstPort()));
+          if (pattern.ipProto() == Field.IP_PROTO_ICMP
+              || pattern.ipProto() == Field.IP_PROTO_ICMPV6) {
+            property(out, ICMP_ID, () -> out.writeShort(pattern.srcPort()));
+            property(out, ICMP_TYPE, () -> out.writeByte(pattern.dstPort() >> Byte.SIZE));
+            property(out, ICMP_CODE, () -> out.writeByte(pattern.dstPort()));
+          } else {
+            property(out, SOURCE_PORT, () -> out.writeShort(pattern.srcPort()));
+            property(out, TARGET_PORT, () -> out.writeShort(pattern.dstPort()));
+          }
         });
     property(out, ZONE, () -> out.writeShort(zone));
     Structures.end(out, start);

@@ -9,7 +9,7 @@ import dev.hitless.policy.Prefix;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.regex.MatchResult;
@@ -28,8 +28,13 @@ record ConnectionFlusher(ZoneLimits tracker, boolean isInKernel, SwitchClient cl
   /** Open vSwitch walks the whole zone for an address, and finds a whole tuple at once. */
   private static final int MAX_WALKS = 16;
 
+  /**
+   * A connection without ports has no whole tuple. If those are at more addresses than this, all of
+   * their protocols in the zone are forgotten, since the walks would stall the whole switch.
+   */
+  private static final int MAX_WALKS_WITHOUT_PORTS = 128;
+
   private static final Ipv6Address ANY = new Ipv6Address(0, 0);
-  private static final Set<Integer> WITH_PORTS = Set.of(Field.IP_PROTO_TCP, Field.IP_PROTO_UDP);
 
   /** All others are listed by their numbers. */
   private static final Map<String, Integer> PROTOCOLS =
@@ -45,10 +50,11 @@ record ConnectionFlusher(ZoneLimits tracker, boolean isInKernel, SwitchClient cl
 
   private static final Pattern LISTED =
       Pattern.compile(
-          "(?m)^([^,\\n]+),orig=\\(src=([^,]+),dst=([^,)]+)(?:,sport=(\\d+),dport=(\\d+))?");
+          "(?m)^([^,\\n]+),orig=\\(src=([^,]+),dst=([^,)]+)"
+              + "(?:,sport=(\\d+),dport=(\\d+)|,id=(\\d+),type=(\\d+),code=(\\d+))?");
 
-  /** Two patterns that match one connection. They are the same unless it is of TCP or UDP. */
-  private record Found(ConnectionKey byAddress, ConnectionKey narrowest) {}
+  /** The patterns that match one connection. */
+  private record Found(int protocol, ConnectionKey byAddress, Optional<ConnectionKey> exact) {}
 
   CompletableFuture<Void> forget(StaleConnections stale) {
     return CompletableFuture.supplyAsync(() -> patternsFor(stale), Thread::startVirtualThread)
@@ -59,9 +65,22 @@ record ConnectionFlusher(ZoneLimits tracker, boolean isInKernel, SwitchClient cl
     List<Found> found =
         LISTED.matcher(list(stale.zone())).results().flatMap(line -> find(stale, line)).toList();
     List<ConnectionKey> byAddress = found.stream().map(Found::byAddress).distinct().toList();
-    return byAddress.size() <= MAX_WALKS
-        ? byAddress
-        : found.stream().map(Found::narrowest).distinct().toList();
+    if (byAddress.size() <= MAX_WALKS) {
+      return byAddress;
+    }
+    List<Found> inexact = found.stream().filter(each -> each.exact.isEmpty()).toList();
+    List<ConnectionKey> walks = inexact.stream().map(Found::byAddress).distinct().toList();
+    if (walks.size() > MAX_WALKS_WITHOUT_PORTS) {
+      walks =
+          inexact.stream()
+              .map(Found::protocol)
+              .filter(protocol -> protocol != 0 && protocol != Field.IP_PROTO_ICMPV6)
+              .distinct()
+              .map(protocol -> new ConnectionKey(false, ANY, ANY, protocol, 0, 0))
+              .toList();
+    }
+    return Stream.concat(found.stream().flatMap(each -> each.exact.stream()), walks.stream())
+        .toList();
   }
 
   private String list(int zone) {
@@ -93,12 +112,16 @@ record ConnectionFlusher(ZoneLimits tracker, boolean isInKernel, SwitchClient cl
     } else {
       return Stream.empty();
     }
-    return Stream.of(
-        new Found(
-            byAddress,
-            WITH_PORTS.contains(protocol)
-                ? new ConnectionKey(isIpv6, source, target, protocol, port(line, 4), port(line, 5))
-                : byAddress));
+    boolean isIcmp = line.group(6) != null;
+    int first = number(line, isIcmp ? 6 : 4);
+    int second = isIcmp ? number(line, 7) << Byte.SIZE | number(line, 8) : number(line, 5);
+    boolean isWhole =
+        protocol != 0
+            && !source.equals(ANY)
+            && !target.equals(ANY)
+            && (isIcmp || (first != 0 && second != 0));
+    var exact = new ConnectionKey(isIpv6, source, target, protocol, first, second);
+    return Stream.of(new Found(protocol, byAddress, Optional.of(exact).filter(_ -> isWhole)));
   }
 
   /** 0 if the name is unknown. */
@@ -106,8 +129,9 @@ record ConnectionFlusher(ZoneLimits tracker, boolean isInKernel, SwitchClient cl
     return name.matches("[0-9]{1,3}") ? Integer.parseInt(name) : PROTOCOLS.getOrDefault(name, 0);
   }
 
-  private static int port(MatchResult line, int group) {
-    return Integer.parseInt(line.group(group));
+  /** 0 if the line has none. */
+  private static int number(MatchResult line, int group) {
+    return line.group(group) instanceof String digits ? Integer.parseInt(digits) : 0;
   }
 
   /** Open vSwitch writes the end of some IPv6 addresses with dots. */

@@ -62,6 +62,7 @@ final class Edge implements AutoCloseable {
 
   private static final int CAPACITY = 1_000;
   private static final int TENANT = 7;
+  private static final int GRE = 47;
   private static final int IP_AT = Headers.ETHERNET_BYTES + Headers.TAG_BYTES;
   private static final int FRAGMENT_BYTES = 552;
 
@@ -322,6 +323,10 @@ final class Edge implements AutoCloseable {
   static byte[] echo(int from, int to) {
     var icmp = ByteBuffer.allocate(8).putLong(0x0800_0000_0007_0001L);
     return packet(from, to, Match.ICMP, 0, icmp.putChar(2, checksum(icmp.clear(), 0)));
+  }
+
+  static byte[] tunnelled(int from, int to) {
+    return packet(from, to, GRE, 0, ByteBuffer.allocate(8));
   }
 
   /** The rules that a network file has for this switch. */

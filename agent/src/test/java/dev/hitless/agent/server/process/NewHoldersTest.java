@@ -18,7 +18,10 @@ import dev.hitless.policy.Slice;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -31,9 +34,11 @@ class NewHoldersTest {
   private static final String SERVER = endpoint("server", 2, 2, "10.0.0.2");
   private static final String CLIENT = endpoint("client", 1, 1, "10.0.0.1");
 
+  private final Path folder;
   private final Edge edge;
 
   NewHoldersTest(@TempDir Path folder) throws Exception {
+    this.folder = folder;
     edge = new Edge(folder);
   }
 
@@ -121,6 +126,31 @@ class NewHoldersTest {
     assertThat(edge.ovs.appctl("dpctl/dump-conntrack").lines()).hasSize(1);
     assertThat(passes(2, 3, datagram(2, 10))).isFalse();
     assertThat(passes(2, 1, datagram(2, 1))).as("the machine's reply").isTrue();
+  }
+
+  /** Open vSwitch walks the whole zone for each pattern that lacks an address. */
+  @Test
+  void forgettingManyHostsPingsAndTunnelsTakesOneWalk() throws IOException {
+    apply(CLIENT, endpoint("client-far", 3, 3, "10.0.0.0/24"));
+    assertThat(passes(1, 2, Edge.echo(1, 2))).isTrue();
+    for (int host = 10; host < 150; host += 10) {
+      edge.send(
+          3,
+          IntStream.range(host, host + 10)
+              .boxed()
+              .flatMap(each -> Stream.of(Edge.echo(each, 2), Edge.tunnelled(each, 2)))
+              .toArray(byte[][]::new));
+    }
+    assertThat(edge.ovs.appctl("dpctl/dump-conntrack").lines()).hasSize(281);
+    edge.ovs.appctl("vlog/set", "vconn:console:dbg");
+    edge.ovs.appctl("vlog/disable-rate-limit", "vconn");
+
+    apply(CLIENT, endpoint("client-far", 3, 9, "10.0.0.0/24"));
+
+    assertThat(edge.ovs.appctl("dpctl/dump-conntrack").lines()).hasSize(1);
+    assertThat(Files.readAllLines(folder.resolve("ovs-vswitchd.log")))
+        .filteredOn(line -> line.contains("NXT_CT_FLUSH") && line.contains("ct_nw_dst=::,"))
+        .hasSize(1);
   }
 
   @Test
