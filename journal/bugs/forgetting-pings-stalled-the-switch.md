@@ -8,6 +8,8 @@
 
 **The fix.** `ConnectionFlusher` gives whole tuples for ICMP too, and for whatever is listed with ports. A protocol without ports has no whole tuple. If such connections are at over 128 addresses, the zone is walked once for each of their protocols instead.
 
-**The test** is `NewHoldersTest.forgettingManyHostsPingsAndTunnelsTakesOneWalk`, which counts the walks.
+**A second fault.** In the first test, one walk for 140 tunnels left 61 of them to the next listing. So a walk that deletes many entries passes over some. Whole tuples are now used however few the addresses are, and after a walk the zone is listed again, up to six times.
+
+**The tests** are `forgettingManyHostsPingsTakesNoWalk` and `theirTunnelsAreAllForgottenToo` in `NewHoldersTest`.
 
 **The cost.** In that last case the tenant's other connections of those protocols on that switch are forgotten too, and lose their replies until their openers send again.

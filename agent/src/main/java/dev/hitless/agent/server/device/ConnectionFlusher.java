@@ -25,14 +25,15 @@ import java.util.stream.Stream;
  * journal/bugs/forgetting-a-ping-aborted-the-switch.md.
  */
 record ConnectionFlusher(ZoneLimits tracker, boolean isInKernel, SwitchClient client) {
-  /** Open vSwitch walks the whole zone for an address, and finds a whole tuple at once. */
-  private static final int MAX_WALKS = 16;
-
   /**
-   * A connection without ports has no whole tuple. If those are at more addresses than this, all of
-   * their protocols in the zone are forgotten, since the walks would stall the whole switch.
+   * Open vSwitch finds a whole tuple at once, and walks the zone for any other pattern. If
+   * connections without ports are at more addresses than this, all of their protocols in the zone
+   * are forgotten, since the walks would stall the whole switch.
    */
-  private static final int MAX_WALKS_WITHOUT_PORTS = 128;
+  private static final int MAX_WALKS = 128;
+
+  /** A walk that deletes many entries passes over some, so the zone is then listed again. */
+  private static final int MAX_ROUNDS = 6;
 
   private static final Ipv6Address ANY = new Ipv6Address(0, 0);
 
@@ -57,30 +58,40 @@ record ConnectionFlusher(ZoneLimits tracker, boolean isInKernel, SwitchClient cl
   private record Found(int protocol, ConnectionKey byAddress, Optional<ConnectionKey> exact) {}
 
   CompletableFuture<Void> forget(StaleConnections stale) {
-    return CompletableFuture.supplyAsync(() -> patternsFor(stale), Thread::startVirtualThread)
-        .thenCompose(all -> Device.all(all, each -> client.flushMatching(stale.zone(), each)));
+    return forget(stale, MAX_ROUNDS);
   }
 
-  private List<ConnectionKey> patternsFor(StaleConnections stale) {
-    List<Found> found =
-        LISTED.matcher(list(stale.zone())).results().flatMap(line -> find(stale, line)).toList();
-    List<ConnectionKey> byAddress = found.stream().map(Found::byAddress).distinct().toList();
-    if (byAddress.size() <= MAX_WALKS) {
-      return byAddress;
-    }
+  private CompletableFuture<Void> forget(StaleConnections stale, int rounds) {
+    return CompletableFuture.supplyAsync(() -> findAll(stale), Thread::startVirtualThread)
+        .thenCompose(
+            found -> {
+              List<ConnectionKey> walks = walksFor(found);
+              List<ConnectionKey> all =
+                  Stream.concat(found.stream().flatMap(each -> each.exact.stream()), walks.stream())
+                      .toList();
+              CompletableFuture<Void> sent =
+                  Device.all(all, each -> client.flushMatching(stale.zone(), each));
+              return walks.isEmpty() || rounds == 1
+                  ? sent
+                  : sent.thenCompose(_ -> forget(stale, rounds - 1));
+            });
+  }
+
+  private List<Found> findAll(StaleConnections stale) {
+    return LISTED.matcher(list(stale.zone())).results().flatMap(line -> find(stale, line)).toList();
+  }
+
+  private static List<ConnectionKey> walksFor(List<Found> found) {
     List<Found> inexact = found.stream().filter(each -> each.exact.isEmpty()).toList();
-    List<ConnectionKey> walks = inexact.stream().map(Found::byAddress).distinct().toList();
-    if (walks.size() > MAX_WALKS_WITHOUT_PORTS) {
-      walks =
-          inexact.stream()
-              .map(Found::protocol)
-              .filter(protocol -> protocol != 0 && protocol != Field.IP_PROTO_ICMPV6)
-              .distinct()
-              .map(protocol -> new ConnectionKey(false, ANY, ANY, protocol, 0, 0))
-              .toList();
-    }
-    return Stream.concat(found.stream().flatMap(each -> each.exact.stream()), walks.stream())
-        .toList();
+    List<ConnectionKey> byAddress = inexact.stream().map(Found::byAddress).distinct().toList();
+    return byAddress.size() <= MAX_WALKS
+        ? byAddress
+        : inexact.stream()
+            .map(Found::protocol)
+            .filter(protocol -> protocol != 0 && protocol != Field.IP_PROTO_ICMPV6)
+            .distinct()
+            .map(protocol -> new ConnectionKey(false, ANY, ANY, protocol, 0, 0))
+            .toList();
   }
 
   private String list(int zone) {

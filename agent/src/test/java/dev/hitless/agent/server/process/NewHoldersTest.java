@@ -20,8 +20,8 @@ import dev.hitless.wire.agent.Report;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -130,27 +130,36 @@ class NewHoldersTest {
 
   /** Open vSwitch walks the whole zone for each pattern that lacks an address. */
   @Test
-  void forgettingManyHostsPingsAndTunnelsTakesOneWalk() throws IOException {
+  void forgettingManyHostsPingsTakesNoWalk() throws IOException {
+    forgetManyHosts(host -> Edge.echo(host, 2));
+
+    assertThat(Files.readAllLines(folder.resolve("ovs-vswitchd.log")))
+        .filteredOn(line -> line.contains("NXT_CT_FLUSH"))
+        .isNotEmpty()
+        .allMatch(line -> line.contains("ct_nw_dst=10.0.0.2,icmp_id=7"));
+  }
+
+  @Test
+  void theirTunnelsAreAllForgottenToo() throws IOException {
+    forgetManyHosts(host -> Edge.tunnelled(host, 2));
+  }
+
+  private void forgetManyHosts(IntFunction<byte[]> frameOf) throws IOException {
     apply(CLIENT, endpoint("client-far", 3, 3, "10.0.0.0/24"));
     assertThat(passes(1, 2, Edge.echo(1, 2))).isTrue();
-    for (int host = 10; host < 150; host += 10) {
-      edge.send(
-          3,
-          IntStream.range(host, host + 10)
-              .boxed()
-              .flatMap(each -> Stream.of(Edge.echo(each, 2), Edge.tunnelled(each, 2)))
-              .toArray(byte[][]::new));
+    for (int host = 10; host < 250; host += 20) {
+      edge.send(3, IntStream.range(host, host + 20).mapToObj(frameOf).toArray(byte[][]::new));
     }
-    assertThat(edge.ovs.appctl("dpctl/dump-conntrack").lines()).hasSize(281);
+    assertThat(edge.ovs.appctl("dpctl/dump-conntrack").lines()).hasSize(241);
     edge.ovs.appctl("vlog/set", "vconn:console:dbg");
     edge.ovs.appctl("vlog/disable-rate-limit", "vconn");
 
     apply(CLIENT, endpoint("client-far", 3, 9, "10.0.0.0/24"));
 
-    assertThat(edge.ovs.appctl("dpctl/dump-conntrack").lines()).hasSize(1);
-    assertThat(Files.readAllLines(folder.resolve("ovs-vswitchd.log")))
-        .filteredOn(line -> line.contains("NXT_CT_FLUSH") && line.contains("ct_nw_dst=::,"))
-        .hasSize(1);
+    assertThat(edge.ovs.appctl("dpctl/dump-conntrack").lines())
+        .singleElement()
+        .asString()
+        .contains("src=10.0.0.1,");
   }
 
   @Test
