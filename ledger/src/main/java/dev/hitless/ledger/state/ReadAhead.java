@@ -56,6 +56,13 @@ public final class ReadAhead {
     stored.store().readAhead(Keys.outcome(id, requestId));
   }
 
+  /** For a tenant that is about to be repaired. Returns its name. Any thread. */
+  public Optional<TenantId> forTenant(TenantNumber number) {
+    Optional<TenantId> name = stored.nameOf(number);
+    name.ifPresent(id -> reads.read(id, () -> read(id)));
+    return name;
+  }
+
   private Read read(TenantId id) {
     Optional<StoredTenant> header = stored.header(id);
     return new Read(header, header.isPresent() ? stored.slices(id) : List.of());

@@ -14,6 +14,11 @@ import dev.hitless.policy.SwitchId;
  * journal/decisions/refill-in-a-window.md.
  */
 public final class LoneRepairs {
+  /** Hears of a write that was declined, or whose fate is unknown. */
+  public interface OnFailure {
+    void accept(boolean declined);
+  }
+
   private final LedgerReplica replica;
   private final AgentSessions sessions;
   private final Outbox out;
@@ -36,9 +41,8 @@ public final class LoneRepairs {
    * Returns whether the write has left.
    *
    * @param tenant is finished, and needs to have only that switch's slice
-   * @param onFailure runs if the write is declined, or its fate is unknown
    */
-  public boolean send(Tenant tenant, SwitchId id, Runnable onFailure) {
+  public boolean send(Tenant tenant, SwitchId id, OnFailure onFailure) {
     var repair = new Repair(tenant, id, onFailure);
     repair.writer.suspect(id, true);
     repair.writer.send(true);
@@ -51,10 +55,10 @@ public final class LoneRepairs {
   private final class Repair {
     final SliceWriter writer;
     final SwitchId id;
-    final Runnable onFailure;
+    final OnFailure onFailure;
     boolean isSent;
 
-    Repair(Tenant tenant, SwitchId id, Runnable onFailure) {
+    Repair(Tenant tenant, SwitchId id, OnFailure onFailure) {
       this.id = id;
       this.onFailure = onFailure;
       var timer = new WakeUpTimer(out, _ -> {});
@@ -65,7 +69,7 @@ public final class LoneRepairs {
       if (isSent) {
         unanswered--;
         if (!writer.find(id).orElseThrow().isSatisfied()) {
-          onFailure.run();
+          onFailure.accept(writer.isDeclining(id));
         }
       }
     }
