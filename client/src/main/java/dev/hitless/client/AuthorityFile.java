@@ -8,10 +8,12 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.TrustManager;
 
 /** Trusts the authorities in a file, which changes when the cluster's authority is replaced. */
 final class AuthorityFile {
+  private final AtomicBoolean isDoubted = new AtomicBoolean();
   private final Path file;
   private final AdvancedTlsX509TrustManager trust;
 
@@ -29,7 +31,16 @@ final class AuthorityFile {
     return trust;
   }
 
-  void readAgain() {
+  /** A connection has failed, perhaps over a certificate from a new authority. Any thread. */
+  void doubt() {
+    isDoubted.set(true);
+  }
+
+  /** Reading takes a millisecond, and thousands of calls may fail with one connection. */
+  void readIfDoubted() {
+    if (!isDoubted.getAndSet(false)) {
+      return;
+    }
     try {
       read();
     } catch (IOException | GeneralSecurityException _) {

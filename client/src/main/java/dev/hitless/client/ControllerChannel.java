@@ -154,6 +154,7 @@ final class ControllerChannel {
   }
 
   void tick(boolean busy) {
+    authority.ifPresent(AuthorityFile::readIfDoubted);
     if (health.tick(busy, unanswered > 0)) {
       // gRPC would wait up to two minutes before dialling a controller that has come back.
       main.resetConnectBackoff();
@@ -259,8 +260,7 @@ final class ControllerChannel {
           @Override
           public void onClose(Status status, Metadata trailers) {
             if (status.getCause() != null) {
-              // The connection has failed, perhaps over a certificate from a new authority.
-              dispatcher.execute(() -> authority.ifPresent(AuthorityFile::readAgain));
+              authority.ifPresent(AuthorityFile::doubt);
             }
             var reply = new Reply<>(Optional.ofNullable(answer), status, trailers);
             dispatcher.execute(

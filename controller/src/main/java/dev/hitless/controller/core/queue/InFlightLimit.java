@@ -42,10 +42,15 @@ final class InFlightLimit {
   /** But no more than would take this long one after the other, in case they share nothing. */
   private static final long MAX_WINDOWS_MS = 4_000;
 
-  /** A queue that lasts longer is no backlog but overload, and the window narrows for newcomers. */
-  private static final long BACKLOG_MS = 3_000;
+  /**
+   * A strain that outlasts so many usual waves is no backlog but overload. The window then narrows,
+   * so that those who send little are served quickly.
+   */
+  private static final int BACKLOG_WAVES = 15;
 
-  /** Once nobody has waited for this long, the next to wait are a new backlog. */
+  private static final long MAX_BACKLOG_MS = 3_000;
+
+  /** After this long without strain, the next strain is a new backlog. */
   private static final long CALM_MS = 1_000;
 
   /** Which waves a window is for. */
@@ -78,7 +83,7 @@ final class InFlightLimit {
   private double usualMs;
 
   private long calmAtMs;
-  private long crowdedUntilMs;
+  private long strainedUntilMs;
 
   InFlightLimit(Kind kind, int minSize) {
     this.kind = kind;
@@ -151,14 +156,19 @@ final class InFlightLimit {
     if (wave.isAmongFew() && isAmongFew(place)) {
       usualMs += (Math.min(tookMs, MAX_WAVE_AGE_MS) - usualMs) / USUAL_WAVES;
     }
-    calmAtMs = nowMs >= crowdedUntilMs ? nowMs : calmAtMs;
-    crowdedUntilMs = isCrowded ? Long.MAX_VALUE : Math.min(crowdedUntilMs, nowMs + CALM_MS);
+    // The lines of new calls may hold an overload's commits, so that nobody waits here.
+    boolean isStrained = isCrowded || used >= size || (isStretched() && !isAsUsual(tookMs));
+    calmAtMs = nowMs >= strainedUntilMs ? nowMs : calmAtMs;
+    strainedUntilMs = isStrained ? Long.MAX_VALUE : Math.min(strainedUntilMs, nowMs + CALM_MS);
     long step = Math.min(place.cost, size) / 2;
     if (isCrowded && isWorthWidening(tookMs, keepsUp)) {
       resize(size + step);
-    } else if (kind == Kind.NARROW && nowMs >= crowdedUntilMs) {
+    } else if (kind == Kind.WIDE) {
+      resize(size - step);
+    } else if (nowMs >= strainedUntilMs) {
       resize(minSize * (long) Math.min(usualMs / USUAL_MS_PER_WINDOW, MAX_WINDOWS_MS / usualMs));
-    } else if (kind == Kind.WIDE || nowMs - calmAtMs >= BACKLOG_MS) {
+    } else if (isStrained
+        && nowMs - calmAtMs >= Math.min(BACKLOG_WAVES * usualMs, MAX_BACKLOG_MS)) {
       resize(size - step);
     }
   }
@@ -176,10 +186,13 @@ final class InFlightLimit {
    * comparison with the usual wave then shows whether the window is the cause.
    */
   private boolean isWorthWidening(long tookMs, boolean keepsUp) {
-    boolean isAsUsual =
-        kind == Kind.NARROW && tookMs < Math.min(SLOWED_FACTOR * usualMs, MAX_WAVE_AGE_MS);
     return size * QUICK_WAVE_MS < minSize * tookMs
-        && (isAsUsual || (keepsUp && tookMs < MAX_WIDENING_WAVE_MS));
+        && ((kind == Kind.NARROW && isAsUsual(tookMs))
+            || (keepsUp && tookMs < MAX_WIDENING_WAVE_MS));
+  }
+
+  private boolean isAsUsual(long tookMs) {
+    return tookMs < Math.min(SLOWED_FACTOR * usualMs, MAX_WAVE_AGE_MS);
   }
 
   private void sample(long tookMs) {

@@ -42,7 +42,7 @@ public final class CoreLoop implements Executor, AutoCloseable {
   /** Of new calls, after one batch. What they cost is spent in the flush, so time can't tell. */
   private static final int MAX_TURNS = 32;
 
-  private static final int MAX_CALLS_IN_TURNS = 1_024;
+  private static final int MAX_CALLS_IN_TURNS = 512;
 
   /** While it is behind: enough to let in a token that sends little. */
   private static final int MIN_TURNS = 4;

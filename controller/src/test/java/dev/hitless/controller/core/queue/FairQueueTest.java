@@ -2,10 +2,13 @@ package dev.hitless.controller.core.queue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.policy.TenantId;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -56,13 +59,33 @@ class FairQueueTest {
   @Test
   void aBacklogAfterACalmTimeIsLetOutAtOnceAndItsOwnSlownessDoesNotStopThat() {
     behind = true;
-    calmWithWavesOf(100);
+    calmWithWavesOf(200);
 
     places.values().forEach(this::ask);
 
     assertThat(underWay).hasSize(16 * NARROWEST);
     assertThat(underWayAfter(2, _ -> 1_000)).isEqualTo(16 * NARROWEST);
     assertThat(underWayAfter(8, _ -> 1_000)).isLessThan(4 * NARROWEST);
+  }
+
+  @Test
+  void aFloodThatComesOnlyAsThereIsRoomStillNarrowsTheWindow() {
+    behind = true;
+    calmWithWavesOf(40);
+    Iterator<FairQueue.Place> flood = Iterables.cycle(List.copyOf(places.values())).iterator();
+    var oldestFirst = new ArrayDeque<FairQueue.Place>();
+
+    // The owner ends a wave every millisecond, and no tenant ever waits for a turn.
+    for (int ms = 0; ms < 4_000; ms++) {
+      while (queue.roomForCommits() > 0) {
+        oldestFirst.add(flood.next());
+        ask(oldestFirst.getLast());
+      }
+      out.advanceTo(out.nowMs() + 1);
+      oldestFirst.remove().leave();
+    }
+
+    assertThat(oldestFirst).hasSizeLessThan(3 * NARROWEST);
   }
 
   @Test
