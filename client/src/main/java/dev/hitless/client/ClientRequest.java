@@ -32,6 +32,9 @@ final class ClientRequest<R> {
   private static final int HEDGE_SPACING = 3;
   private static final int TRIES_IN_A_ROW = 3;
 
+  /** A controller that has finished none of so many calls would do no better with a hedge. */
+  private static final int CALLS_OF_A_BACKLOG = 32;
+
   private final Payload<R> payload;
   private final Timing timing;
   private final Predicate<Problem> isAnswer;
@@ -155,7 +158,8 @@ final class ClientRequest<R> {
       boolean spaced = attempts.count() == 1 || waitedNanos >= lateNanos * HEDGE_SPACING;
       boolean onlyBusy =
           holdsForAll(health -> health.isOnlyBusy(waitedNanos / 1_000_000))
-              || (!isOwner(next) && isAtWorkingOwner());
+              || (!isOwner(next) && isAtWorkingOwner())
+              || (offered.isStalled() && next.unanswered() >= CALLS_OF_A_BACKLOG);
       return Optional.of(Grounds.LATE)
           .filter(_ -> (spaced && !onlyBusy) || isChangeWanted(nowNanos));
     }

@@ -209,6 +209,7 @@ final class ControllerChannel {
   <R> void send(
       EncodedRequest<R> request, Duration limit, Duration lifetime, Consumer<Reply<R>> onReply) {
     unanswered++;
+    health.onCallSent();
     usesBulk |= request.size() >= BULK_BYTES;
     long sentNanos = System.nanoTime();
     start(

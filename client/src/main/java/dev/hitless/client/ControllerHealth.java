@@ -25,6 +25,14 @@ final class ControllerHealth {
   private static final int IDLE_PING_TICKS = 50;
   private static final int REDIAL_TICKS = 10;
 
+  /** A ping waits behind the calls that went before it. Even a busy controller reads so many. */
+  private static final int CALLS_READ_PER_TICK = 10;
+
+  /** What a pong is allowed beyond the usual, for those calls or after slow pongs. */
+  private static final int MAX_ALLOWANCE_TICKS = 30;
+
+  private static final double ALLOWANCE_LOST_PER_TICK = 0.1;
+
   private State state = State.SILENT;
   private String complaint = "no answer yet";
   private boolean awaitingPong;
@@ -42,8 +50,16 @@ final class ControllerHealth {
   // A distant controller is given its round trip on top.
   private long quickestPongTicks = LOST_AFTER_TICKS;
 
+  private int unreadCalls;
+  private double slowPongTicks;
+
+  /** For the ping that is on its way. */
+  private long allowanceTicks;
+
   /** Says whether to send a ping now. */
   boolean tick(boolean busy, boolean owesAnswers) {
+    unreadCalls = Math.max(0, unreadCalls - CALLS_READ_PER_TICK);
+    slowPongTicks = Math.max(0, slowPongTicks - ALLOWANCE_LOST_PER_TICK);
     ticksSinceOutcome++;
     slowestOutcomeTicks = Math.max(0, slowestOutcomeTicks - 1);
     ticksOwingAnOutcome = owesAnswers ? ticksOwingAnOutcome + 1 : 0;
@@ -51,7 +67,8 @@ final class ControllerHealth {
     ticksNotReady = state == State.READY ? 0 : ticksNotReady + 1;
     ticksSinceDown = isDown() ? 0 : ticksSinceDown + 1;
     if (awaitingPong) {
-      if (ticksSincePing >= SILENT_AFTER_TICKS + 2 * quickestPongTicks && state != State.SILENT) {
+      if (ticksSincePing >= SILENT_AFTER_TICKS + 2 * quickestPongTicks + allowanceTicks
+          && state != State.SILENT) {
         state = State.SILENT;
         complaint = "it has stopped answering";
       }
@@ -61,14 +78,21 @@ final class ControllerHealth {
     if (ticksSincePing >= interval) {
       ticksSincePing = 0;
       awaitingPong = true;
+      allowanceTicks = Math.max(unreadCalls / CALLS_READ_PER_TICK, (long) slowPongTicks);
     }
     return awaitingPong;
+  }
+
+  void onCallSent() {
+    unreadCalls = Math.min(unreadCalls + 1, MAX_ALLOWANCE_TICKS * CALLS_READ_PER_TICK);
   }
 
   void onPong(boolean ready) {
     awaitingPong = false;
     unreachable = false;
     quickestPongTicks = Math.min(quickestPongTicks, ticksSincePing);
+    slowPongTicks =
+        Math.min(Math.max(slowPongTicks, ticksSincePing - quickestPongTicks), MAX_ALLOWANCE_TICKS);
     state = ready ? State.READY : State.UNREADY;
     complaint = "it is starting, stopping or cut off from the other controllers";
   }
