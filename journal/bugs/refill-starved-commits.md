@@ -13,7 +13,7 @@ Every slice read its whole tenant from the store, on the deciding thread, and af
 
 Repairs also counted among the rounds of writes by which controllers compare each other, because `SliceWriter` asked whether a write was a repair just after it had cleared that mark. That was found by reading, and has no test of its own.
 
-**Tests.** `MassRefillTest` counts the writes, messages, reads and advances of a fabric of 100 switches and 2,000 tenants. Eight of its nine cases fail on 0.10.0, and the ninth guards what 0.10.0 did for switches that are never placed.
+**Tests.** `MassRefillTest` counts the writes, messages, reads and advances of a fabric of 100 switches and 2,000 tenants. Its cases for the window, the order, the reads of one switch, the alarm and the news were seen to fail on 0.10.0.
 `ColdDiskTest` fails without the reading at a start. `RebuildTest` now names the rate of 500,000 that its limits were written for, since the default has changed.
 
 **Cost.** The decision has it. No format changes.

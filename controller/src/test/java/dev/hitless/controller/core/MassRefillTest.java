@@ -282,33 +282,51 @@ class MassRefillTest {
   }
 
   @Test
-  void manyUnplacedSwitchesAreRefilledOnceTheirLinksAnswer() {
-    Bench bench = rebootUnplaced();
-    bench.run(5_000);
+  void unplacedSwitchesWaitForThePlacedAndSoAreSentTheirSlicesOnce() {
+    Bench bench = loaded(withRefillRate(5_000));
+    cutThePower(bench);
+    ALL.subList(0, SWITCHES / 2).forEach(bench::connect);
+    List<SwitchId> unplaced = ALL.subList(SWITCHES / 2, SWITCHES);
+    unplaced.forEach(id -> connectUnplaced(bench, id));
+    bench.run(3_000);
     Report placed = Report.newBuilder().setCabling(Cabling.newBuilder().setAnswered(true)).build();
-    ALL.forEach(id -> bench.tellAll(new Event.AgentSaid(bench.streamsOf(id).getLast(), placed)));
+    unplaced.forEach(
+        id -> bench.tellAll(new Event.AgentSaid(bench.streamsOf(id).getLast(), placed)));
     finish(bench);
 
-    assertThat(written(bench)).isLessThan(SLICES * 5 / 4);
+    assertThat(written(bench)).isLessThan(SLICES * 21 / 20);
   }
 
   @Test
-  void orInTheEndIfNoneEverDoes() {
-    Bench bench = rebootUnplaced();
-    bench.run(35_000);
+  void butNotForALinkThatMayNeverAnswer() {
+    Bench bench = loaded(CoreSettings.DEFAULT);
+    cutThePower(bench);
+    ALL.forEach(id -> connectUnplaced(bench, id));
+    bench.run(2_000);
 
     assertThat(held(bench)).isEqualTo(SLICES);
   }
 
-  private Bench rebootUnplaced() {
+  private static void connectUnplaced(Bench bench, SwitchId id) {
+    Report.Builder hello = bench.agent(id).hello().toBuilder();
+    hello.getHelloBuilder().getCablingBuilder().setUnplaced(true);
+    bench.connect(id, hello.build());
+  }
+
+  @Test
+  void aControllerThatSeldomComesByRefillsAFewSwitchesInOneFlush() {
     Bench bench = loaded(CoreSettings.DEFAULT);
-    cutThePower(bench);
-    for (SwitchId id : ALL) {
-      Report.Builder hello = bench.agent(id).hello().toBuilder();
-      hello.getHelloBuilder().getCablingBuilder().setUnplaced(true);
-      bench.connect(id, hello.build());
+    List<SwitchId> few = ALL.subList(0, 9);
+    few.forEach(id -> cutThePower(bench, id));
+    int lost = SLICES - held(bench);
+    long[] mostWrites = watchMost(bench, WRITES_SENT);
+    few.forEach(bench::connect);
+    for (int flushes = 0; flushes < 20; flushes++) {
+      bench.standStill(150);
+      bench.run(1);
     }
-    return bench;
+
+    assertThat(mostWrites[0]).isEqualTo(lost);
   }
 
   @Test

@@ -7,26 +7,25 @@ import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.switches.AgentSessions;
 import dev.hitless.policy.SwitchId;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Says when a blank switch's refill may begin. What an unplaced switch is sent must be sent again
- * once a link has answered it. That is worth it for a few, whose rules are then there when their
- * links open, but would double the work after a whole site's loss of power.
+ * once a link has answered it. Its own hosts need their rules all the same, so it is refilled while
+ * no placed switch is.
  */
 final class RefillGate {
-  private static final int MAX_UNPLACED = 16;
+  /** Placed switches that have had no turn for this long are full, or slow to answer. */
+  private static final long IDLE_MS = 200;
 
-  /** No link of it may ever answer, and its own hosts should still reach each other. */
+  /** Some placed switch may need a refill again and again. */
   private static final long LONGEST_WAIT_MS = 30_000;
 
   private final LedgerReplica replica;
   private final AgentSessions sessions;
   private final Outbox out;
-  private final Set<SwitchId> unplacedAndBegun = new HashSet<>();
   private final Map<SwitchId, Long> waitingSinceMs = new HashMap<>();
+  private long busyUntilMs = Long.MIN_VALUE;
 
   RefillGate(LedgerReplica replica, AgentSessions sessions, Outbox out) {
     this.replica = replica;
@@ -37,12 +36,12 @@ final class RefillGate {
   boolean admits(SwitchId id) {
     if (replica.ledger().isolations().isUnwritten(id)) {
       return false;
-    } else if (!isUnplaced(id) || unplacedAndBegun.contains(id)) {
+    } else if (!isUnplaced(id)) {
+      busyUntilMs = out.nowMs() + IDLE_MS;
       return true;
-    } else if (unplacedAndBegun.size() < MAX_UNPLACED) {
-      return unplacedAndBegun.add(id);
     }
-    return out.nowMs() - waitingSinceMs.computeIfAbsent(id, _ -> out.nowMs()) >= LONGEST_WAIT_MS;
+    return out.nowMs() >= busyUntilMs
+        || out.nowMs() - waitingSinceMs.computeIfAbsent(id, _ -> out.nowMs()) >= LONGEST_WAIT_MS;
   }
 
   /** Whether nothing but the refill itself is left to wait for. */
@@ -51,7 +50,6 @@ final class RefillGate {
   }
 
   void forgetPlaced() {
-    unplacedAndBegun.removeIf(id -> !isUnplaced(id));
     waitingSinceMs.keySet().removeIf(id -> !isUnplaced(id));
   }
 

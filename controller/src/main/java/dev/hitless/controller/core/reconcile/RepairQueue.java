@@ -44,6 +44,10 @@ final class RepairQueue {
   private static final int SLICES_PER_MS = 4;
 
   private static final int MAX_SLICES_PER_FLUSH = 1_024;
+
+  /** A few switches then get so many times as much, since their refill can't wait and soon ends. */
+  private static final int HASTE_FOR_FEW = 4;
+
   private static final int BLOCKED_CHECKED_PER_FLUSH = 64;
 
   /**
@@ -164,8 +168,11 @@ final class RepairQueue {
       Lane lane = blocked.remove();
       (isBlocked(lane) ? blocked : ready).add(lane);
     }
-    int slices = Math.clamp(SLICES_PER_MS * elapsedMs, MIN_SLICES_PER_FLUSH, MAX_SLICES_PER_FLUSH);
-    while (slices > 0 && allowance > 0 && window.hasRoom() && !ready.isEmpty()) {
+    int haste = lanes.size() <= RepairWindow.FEW_SWITCHES ? HASTE_FOR_FEW : 1;
+    int slices =
+        Math.clamp(
+            haste * SLICES_PER_MS * elapsedMs, MIN_SLICES_PER_FLUSH, haste * MAX_SLICES_PER_FLUSH);
+    while (slices > 0 && allowance > 0 && window.hasRoom(lanes.size()) && !ready.isEmpty()) {
       Lane lane = ready.remove();
       if (!sessions.reaches(lane.id)) {
         // It is surveyed again when it returns.

@@ -14,10 +14,14 @@ import java.util.function.BooleanSupplier;
  * in entries.
  */
 final class RepairWindow {
-  static final int MAX_IN_ALL = 64_000;
+  /** So many switches must forward again within 5 s, however late their answers are seen. */
+  static final int FEW_SWITCHES = 16;
 
-  /** For a switch that has the window to itself. Many share it evenly, with one batch at least. */
-  static final int MAX_PER_SWITCH = 16_000;
+  /** For each of a few. That is an owner's share of a large switch, in one round trip. */
+  private static final int MAX_FOR_ONE_OF_FEW = 32_000;
+
+  /** More switches share this evenly, with one batch each at least. */
+  private static final int MAX_IN_ALL = 64_000;
 
   /** A switch that takes longer over a batch no longer holds up the others. */
   private static final long PATIENCE_MS = 1_000;
@@ -60,15 +64,17 @@ final class RepairWindow {
         batch.switchId(), sign * batch.size(), (was, more) -> was + more == 0 ? null : was + more);
   }
 
-  boolean hasRoom() {
-    return recentInAll < MAX_IN_ALL;
+  /** While that many switches have repairs waiting. */
+  boolean hasRoom(int switchCount) {
+    return switchCount <= FEW_SWITCHES || recentInAll < MAX_IN_ALL;
   }
 
-  /** For one of that many switches that have repairs waiting. */
   boolean hasRoomFor(SwitchId id, int switchCount) {
     return !isOverdue(id)
         && recentBySwitch.getOrDefault(id, 0)
-            < Math.min(MAX_PER_SWITCH, Math.ceilDiv(MAX_IN_ALL, switchCount));
+            < (switchCount <= FEW_SWITCHES
+                ? MAX_FOR_ONE_OF_FEW
+                : Math.ceilDiv(MAX_IN_ALL, switchCount));
   }
 
   boolean isOverdue(SwitchId id) {
