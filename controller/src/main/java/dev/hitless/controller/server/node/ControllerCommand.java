@@ -105,6 +105,7 @@ public final class ControllerCommand implements Callable<Integer> {
     for (InetSocketAddress address : List.of(at.api(), at.agents(), at.peers(), at.ledger())) {
       requireFree(address);
     }
+    Thread.ofPlatform().daemon().start(ThreadPriorities::run);
     Path scratch = settings.dataDirectory().resolve("rehearsal");
     var warmUp = CompletableFuture.runAsync(() -> ApiWarmUp.run(scratch, credentials));
     var node = new ControllerServer(settings, ControllerCommand::halt, warmUp::join);
