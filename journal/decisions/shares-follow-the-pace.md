@@ -22,6 +22,12 @@ There are three weights, 6, 3 and 1, and `ShardPlacement` deals out by them, als
 
 Every controller judges every member, as it does for symptoms, so a new leader has about the same view. One that has just started knows nothing, and evens the shares out if it leads.
 
+## After a restart
+
+In a full-size `cloud`, the killed leader's rehearsal managed 76 commits on the crowded machine. It got five shards, whose commits took 4 s, and 3.5 s later it got twenty. Its commits then took up to 12 s, and it was relieved 9 s later. That was the day's worst tail.
+So a controller that has rehearsed now begins with the smallest share, and gets more after 3 s of no more than twice the others' rounds. If it has too few rounds for a figure, its deciding thread must keep up instead.
+One that passes within 6 s gets the rest in one step, so a healthy upgrade has no more epochs than before. Holding all shards back until it keeps up was rejected, since only real commits warm an owner's code.
+
 ## What it gains
 
 These are three real cores on a stepped clock, at 100 commits a second (`SlowRoundsTest`, `ShareDamperTest`). **It has not been run on uneven machines.**
@@ -36,3 +42,6 @@ These are three real cores on a stepped clock, at 100 commits a second (`SlowRou
 **What it costs.** A controller that has really recovered from `slow_rounds` or `starved` needs 10 s and one epoch more to get its share back. At a low rate of commits there are no rounds to compare, so a backlog that comes then is still split evenly.
 
 **What failed.** At first every recovery went through half a share. The simulation demands that a controller has its shards back in two epochs, and seed 19 of the trial `HEALTH` failed. It was right: in an idle cluster the step between shows nothing, so it is left out there.
+
+The first version also flapped at full size. A slow controller had half a share while the others were no majority, and that was judged by heartbeats. A paused controller that woke counted for a moment, then didn't, and then did, before it could take any shard.
+Shards went from 20 to 8, to 20 and to 8 within 5 s. Now only those that own shards count, which changes with an epoch and with nothing else (`SlowRoundsTest.andKeepsThemUntilThatOneCanTakeShardsAgain`).

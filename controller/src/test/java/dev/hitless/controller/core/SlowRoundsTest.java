@@ -94,6 +94,23 @@ class SlowRoundsTest {
   }
 
   @Test
+  void andKeepsThemUntilThatOneCanTakeShardsAgain() {
+    var third = new ControllerId("c3");
+    commitFor(2);
+    bench.delayOrders(SLOW, 60);
+    commitFor(22);
+    assertThat(shardsOf(SLOW)).isEqualTo(4);
+    bench.handOver(third);
+    bench.runUntil(() -> shardsOf(third) == 0);
+    assertThat(shardsOf(SLOW)).isEqualTo(20);
+
+    bench.kill(third);
+    bench.restart(third);
+    commitFor(2);
+    assertThat(shardsOf(SLOW)).isEqualTo(20);
+  }
+
+  @Test
   void oneThatIsSlowerBecauseItIsBusyKeepsItsShare() {
     commitFor(2);
     var epoch = bench.ledger().ownership().epoch();

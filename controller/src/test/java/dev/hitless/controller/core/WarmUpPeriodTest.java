@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.controller.core.event.Event;
 import dev.hitless.controller.core.ownership.WarmUpPeriod.Stage;
 import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,6 +21,7 @@ class WarmUpPeriodTest {
   private static final ControllerId COLD = new ControllerId("c3");
 
   private Bench bench = benchOf(100);
+  private int commits;
 
   private static Bench benchOf(int switches) {
     var fabric = new Fabric.Builder();
@@ -87,6 +90,50 @@ class WarmUpPeriodTest {
     for (long ms = 0; ms < forMs; ms += 100) {
       controller.on(new Event.Lagged(30), bench.nowMs());
       bench.run(100);
+    }
+  }
+
+  @Test
+  void underLoadItGetsTheRestOnlyOnceItHasKeptPaceWithAFewShards() {
+    Controller cold = restartCold(COLD).getFirst();
+    commitFor(2_000);
+    bench.delayOrders(COLD, 70);
+    cold.on(new Event.WarmedUp(), bench.nowMs());
+    commitFor(7_000);
+    assertThat(shardsOf(COLD)).isEqualTo(4);
+
+    bench.delayOrders(COLD, 0);
+    commitFor(5_000);
+    assertThat(shardsOf(COLD)).isEqualTo(12);
+    commitFor(3_000);
+    assertThat(shardsOf(COLD)).isEqualTo(20);
+  }
+
+  @Test
+  void oneThatKeepsPaceAtOnceNeedsNoFurtherEpoch() {
+    Controller cold = restartCold(COLD).getFirst();
+    commitFor(2_000);
+    long epoch = bench.ledger().ownership().epoch().value();
+    cold.on(new Event.WarmedUp(), bench.nowMs());
+    commitFor(4_500);
+
+    assertThat(shardsOf(COLD)).isEqualTo(20);
+    assertThat(bench.ledger().ownership().epoch().value()).isEqualTo(epoch + 2);
+    assertThat(cold.hasArrived()).isTrue();
+  }
+
+  /** Two hundred a second. */
+  private void commitFor(long forMs) {
+    for (long ms = 0; ms < forMs; ms += 5) {
+      var change =
+          new Change.Builder()
+              .put(new SwitchId("s" + commits % 100), ThreeSwitches.rule(1 + commits));
+      var tenant = new TenantId("t" + commits % 400);
+      bench.call(
+          LEADER,
+          Bench.commitOf(
+              tenant, "r" + commits++, change.build(true), dev.hitless.wire.peer.Stage.IN_FORCE));
+      bench.run(5);
     }
   }
 

@@ -23,6 +23,9 @@ final class FlapDamper {
 
   private static final long WARM_MS = 500;
 
+  /** When all start together, each seems to warm up until it has heard the others. */
+  private static final long SHORTEST_REHEARSAL_MS = 2_000;
+
   /** The latest spell of one symptom, and how often it has come back. */
   private static final class Spell {
     long sinceMs;
@@ -56,7 +59,13 @@ final class FlapDamper {
     boolean wasRelieved =
         spells.entrySet().stream()
             .anyMatch(each -> each.getKey().isSlowness() && nowMs < each.getValue().doubtUntilMs);
-    shareDamper.observe(pace, wasRelieved, nowMs);
+    if (spells.get(Symptom.WARMING_UP) instanceof Spell warmUp
+        && present.contains(Symptom.WARMING_UP)
+        && nowMs - warmUp.sinceMs >= SHORTEST_REHEARSAL_MS) {
+      shareDamper.onRehearsing(nowMs);
+    } else {
+      shareDamper.observe(pace, wasRelieved, nowMs);
+    }
   }
 
   private long seenMs(Symptom symptom) {
@@ -117,8 +126,6 @@ final class FlapDamper {
         toLead,
         nowMs - downMs >= SETTLED_MS,
         toOwn == Fitness.FIT && nowMs - symptomMs >= WARM_MS && symptomDetector.keepsUp(evidence),
-        shareDamper.share() == Share.FEW && !symptomDetector.isSpared(evidence)
-            ? Share.HALF
-            : shareDamper.share());
+        shareDamper.share());
   }
 }

@@ -10,9 +10,12 @@ final class ShareDamper {
   enum Pace {
     /** No controller has enough work to tell. */
     IDLE,
-    /** As quick as theirs, or it has too little work to tell. */
+    /** As quick as theirs, or there is too little work to compare them. */
     EVEN,
+    /** Slower, but not by enough to lose anything. */
     UNCLEAR,
+    /** Far slower, perhaps because it has more to do or its code is cold. */
+    BUSY,
     SLOW
   }
 
@@ -20,6 +23,12 @@ final class ShareDamper {
 
   /** Long enough for {@link Symptom#SLOW_ROUNDS} to show again. */
   private static final long FIRST_TRIAL_MS = 5_000;
+
+  /** From the end of a rehearsal. Its first shards come, and its first rounds are reported. */
+  private static final long NEWCOMERS_TRIAL_MS = 3_000;
+
+  /** One that passes that trial within this time needs no step between. */
+  private static final long PROMPT_MS = 2 * NEWCOMERS_TRIAL_MS;
 
   private static final int MAX_DOUBLINGS = 7;
 
@@ -33,14 +42,28 @@ final class ShareDamper {
 
   private Share share = Share.WHOLE;
   private long slowMs;
-  private long evenMs;
+  private long provenMs;
   private long observedMs;
   private long roseMs = Long.MIN_VALUE / 2;
   private boolean hasRisen;
   private int doublings;
 
+  /** Nothing counts against it, but it has yet to carry a whole share since its rehearsal. */
+  private boolean isNewcomer;
+
+  private long rehearsedMs;
+
   Share share() {
     return share;
+  }
+
+  /** A rehearsal on a crowded machine may leave its code nearly as cold as it was. */
+  void onRehearsing(long nowMs) {
+    share = Share.FEW;
+    isNewcomer = true;
+    rehearsedMs = nowMs;
+    observedMs = nowMs;
+    provenMs = 0;
   }
 
   /**
@@ -49,23 +72,32 @@ final class ShareDamper {
   void observe(Pace pace, boolean wasRelieved, long nowMs) {
     long passedMs = nowMs - observedMs;
     observedMs = nowMs;
+    boolean keepsPace =
+        pace == Pace.IDLE || pace == Pace.EVEN || (isNewcomer && pace == Pace.UNCLEAR);
     slowMs = counted(slowMs, pace == Pace.SLOW, passedMs);
-    evenMs = counted(evenMs, pace == Pace.EVEN || pace == Pace.IDLE, passedMs);
+    provenMs = counted(provenMs, keepsPace, passedMs);
     if (wasRelieved) {
       lower(Share.FEW, 0, nowMs);
     } else if (slowMs >= SLOW_FOR_MS) {
       lower(share.smaller(), DOUBLINGS_WITHOUT_PROBATION, nowMs);
-    } else if (share != Share.WHOLE && evenMs >= FIRST_TRIAL_MS << doublings) {
+    } else if (isNewcomer && (pace == Pace.IDLE || provenMs >= NEWCOMERS_TRIAL_MS)) {
+      raise(pace == Pace.IDLE || nowMs - rehearsedMs <= PROMPT_MS, nowMs);
+    } else if (share != Share.WHOLE && provenMs >= FIRST_TRIAL_MS << doublings) {
       // Without work, a step between would cost an epoch and show nothing.
-      share = pace == Pace.IDLE ? Share.WHOLE : share.larger();
-      roseMs = nowMs;
-      hasRisen = true;
-      evenMs = 0;
+      raise(pace == Pace.IDLE, nowMs);
     }
   }
 
   private static long counted(long soFarMs, boolean holds, long passedMs) {
     return holds ? soFarMs + passedMs : Math.max(0, soFarMs - DOUBT_FACTOR * passedMs);
+  }
+
+  private void raise(boolean allTheWay, long nowMs) {
+    share = allTheWay ? Share.WHOLE : share.larger();
+    roseMs = nowMs;
+    hasRisen = !isNewcomer;
+    isNewcomer &= share != Share.WHOLE;
+    provenMs = 0;
   }
 
   private void lower(Share to, int leastDoublings, long nowMs) {
@@ -76,9 +108,10 @@ final class ShareDamper {
     }
     doublings = Math.clamp(doublings, leastDoublings, MAX_DOUBLINGS);
     hasRisen = false;
+    isNewcomer = false;
     share = to;
     slowMs = 0;
-    evenMs = 0;
+    provenMs = 0;
   }
 
   /** What it could carry before a restart says nothing of the new process. */
@@ -86,6 +119,8 @@ final class ShareDamper {
     share = Share.WHOLE;
     slowMs = 0;
     observedMs = nowMs;
-    roseMs = Long.MIN_VALUE / 2;
+    hasRisen = false;
+    isNewcomer = false;
+    doublings = 0;
   }
 }

@@ -197,17 +197,19 @@ final class SymptomDetector {
     long ownMs = member.said.getRoundMs();
     long theirMs = others.stream().mapToLong(Heartbeat::getRoundMs).max().orElse(0);
     int theirCpu = others.stream().mapToInt(Heartbeat::getCpuPercent).max().orElse(0);
-    if (ownMs == 0 && theirMs == 0) {
-      return ShareDamper.Pace.IDLE;
+    if (theirMs == 0) {
+      return ownMs == 0 ? ShareDamper.Pace.IDLE : ShareDamper.Pace.EVEN;
+    } else if (ownMs == 0 && behindMs(member.said) > MAX_WARM_DELAY_MS) {
+      // It may be too slow to finish enough rounds.
+      return ShareDamper.Pace.BUSY;
     } else if (ownMs <= Math.max(theirMs + SLOWER_BY_MS / 2, theirMs * 3 / 2)) {
       return ShareDamper.Pace.EVEN;
+    } else if (ownMs <= Math.max(theirMs + SLOWER_BY_MS, 2 * theirMs)) {
+      return ShareDamper.Pace.UNCLEAR;
     }
-    return !others.isEmpty()
-            && isHeard(member)
-            && ownMs > Math.max(theirMs + SLOWER_BY_MS, 2 * theirMs)
-            && member.said.getCpuPercent() <= theirCpu + BUSIER_BY_PERCENT
+    return isHeard(member) && member.said.getCpuPercent() <= theirCpu + BUSIER_BY_PERCENT
         ? ShareDamper.Pace.SLOW
-        : ShareDamper.Pace.UNCLEAR;
+        : ShareDamper.Pace.BUSY;
   }
 
   /** Whether a majority work and keep up without it. */

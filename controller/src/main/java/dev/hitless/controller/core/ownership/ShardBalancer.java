@@ -197,7 +197,8 @@ public final class ShardBalancer {
             ownership.shardCount() > 0
                 ? ownership.owners()
                 : Collections.nCopies(coreSettings.shardCount(), self),
-            id -> verdict().of(id).share().weight());
+            id -> verdict().of(id).share(),
+            members.size());
     if (!replica.hasJoined()) {
       // If a later start under this name has joined, this process is the one that should be gone.
       if (joinedMs.isPresent() && (joined.containsKey(self) || !members.contains(self))) {

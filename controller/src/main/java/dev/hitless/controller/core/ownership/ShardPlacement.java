@@ -1,24 +1,29 @@
 package dev.hitless.controller.core.ownership;
 
+import dev.hitless.controller.core.health.Share;
 import dev.hitless.ledger.state.ControllerId;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
 
 /**
  * Works out the next list of owners, moving as few shards as it can. Each controller's load is
- * measured against its weight.
+ * measured against its {@link Share}.
  */
 final class ShardPlacement {
   private final List<ControllerId> owners;
-  private final ToIntFunction<ControllerId> weights;
+  private final Function<ControllerId, Share> shares;
+  private final int memberCount;
 
-  ShardPlacement(List<ControllerId> owners, ToIntFunction<ControllerId> weights) {
+  ShardPlacement(List<ControllerId> owners, Function<ControllerId, Share> shares, int memberCount) {
     this.owners = new ArrayList<>(owners);
-    this.weights = weights;
+    this.shares = shares;
+    this.memberCount = memberCount;
   }
 
   List<ControllerId> owners() {
@@ -29,7 +34,7 @@ final class ShardPlacement {
   ShardPlacement evacuate(Predicate<ControllerId> leaving, List<ControllerId> candidates) {
     for (int shard = 0; shard < owners.size() && !candidates.isEmpty(); shard++) {
       if (leaving.test(owners.get(shard))) {
-        owners.set(shard, Collections.min(candidates, byBurdenWith(1)));
+        owners.set(shard, Collections.min(candidates, byBurdenWith(1, candidates)));
       }
     }
     return this;
@@ -42,10 +47,12 @@ final class ShardPlacement {
    */
   ShardPlacement spread(List<ControllerId> givers, List<ControllerId> takers, int firstShare) {
     List<ControllerId> cold = takers.stream().filter(id -> load(id) == 0).toList();
+    // Those that only seem able to help for a moment would make a small share come and go.
+    Set<ControllerId> working = Set.copyOf(owners);
     while (!takers.isEmpty()) {
-      ControllerId most = Collections.max(givers, byBurdenWith(0));
-      ControllerId least = Collections.min(takers, byBurdenWith(1));
-      if (burden(least, 1) >= burden(most, 0)
+      ControllerId most = Collections.max(givers, byBurdenWith(0, working));
+      ControllerId least = Collections.min(takers, byBurdenWith(1, working));
+      if (burden(least, 1, working) >= burden(most, 0, working)
           || (cold.contains(least) && load(least) >= firstShare)) {
         break;
       }
@@ -64,12 +71,15 @@ final class ShardPlacement {
     return owners.lastIndexOf(giver);
   }
 
-  private Comparator<ControllerId> byBurdenWith(int more) {
-    return Comparator.comparingDouble(id -> burden(id, more));
+  private Comparator<ControllerId> byBurdenWith(int more, Collection<ControllerId> working) {
+    return Comparator.comparingDouble(id -> burden(id, more, working));
   }
 
-  private double burden(ControllerId id, int more) {
-    return (double) (load(id) + more) / weights.applyAsInt(id);
+  /** While the others that work are no majority, nobody is spared more than half of a share. */
+  private double burden(ControllerId id, int more, Collection<ControllerId> working) {
+    boolean isNeeded = 2 * (working.size() - (working.contains(id) ? 1 : 0)) <= memberCount;
+    int weight = Math.max(shares.apply(id).weight(), isNeeded ? Share.HALF.weight() : 0);
+    return (double) (load(id) + more) / weight;
   }
 
   private int load(ControllerId id) {
