@@ -28,6 +28,28 @@ We played `ramp --scale 1 --seed 4242` through three real cores and stores, with
 
 These are one run each, of the threads' own CPU time on a crowded machine. So it saves no CPU. It moves more than half of applying to a core that was idle. It costs at most 40 MiB for tenants that were read and not yet used, and about 6 MiB for the small values. Recovery is unchanged.
 
+On separate machines, 0.10.0 did 1,734 small commits a second at full size, and its deciding threads spent 36% of their time on these reads. A build with this change, [shorter appends](appends-under-load.md) and a wider window of waves did 2,805. Those are one run each, and the three changes were not timed apart there.
+
+## Smaller things on the same thread
+
+These are shares of the deciding threads in one full-size `cloud`. None was timed by itself.
+
+| what | share | now |
+|---|---|---|
+| Isolating a leaf read the slices of all its tenants, to look for a peering | 1.9%, in long stretches | Only tenants at the ports of interfaces are read |
+| Showing or draining a switch read them too | About 1.5% | The call's own thread reads them |
+| Each administrator's record judged the claims of all 2,400 agents again | 2.5% | Only if the fabric, a binding or the level has changed |
+| A tenant's sets of switches were trees, which each record copied | About 3% | They are arrays |
+
+## What stands in the way
+
+At about 2,800 commits a second the deciding threads run for 80 to 85% of the time, and half of that is applying records, which every replica does. That profile is flat. Its largest parts are the sums of the switches (9%) and the sorted map of unwritten values (7%), which is sorted only for the sake of scans.
+
+In `cloud` a deciding thread runs for 37% of the time at only 200 commits a second, and no single method has over 4% of it but the reads of a refill. Wide commits make most of its writes and sums.
+
+Every 100 s or so, RocksDB rewrites most of the store on all controllers at once, for 6 to 9 s of CPU each. That was 13% of a controller's CPU in the ramp. Tiered compaction should save most of it, at twice the room on disk, and was not tried.
+The audit trail took 2%, so it was left as it is.
+
 ## Not built
 
 | option | why not |
