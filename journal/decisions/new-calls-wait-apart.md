@@ -1,6 +1,8 @@
 # New calls wait apart from the work under way
 <!-- topic: Speed -->
 
+[A later change](letting-a-backlog-out.md) lets more calls in than is described here.
+
 ## The problem
 
 Full-size `cloud` kept up until its leader was killed and the callers sent their backlog. Then [overload fed itself](../runs/where-the-time-went-on-0.8.0.md): 42 commits a second succeeded while 561 were turned away, and the p99 was 84 s.
