@@ -14,7 +14,7 @@ That day never recovered: at only 200 commits a second, calls then waited 2.5 s 
 ## Which limit matters
 
 One lab of 2,400 switches had a backlog every 20 s, and changed its limits between them. The agents had only the quick compiler, and were being upgraded throughout. Only the tenants that commit were loaded, and there were 20,000 probes a second.
-It ran on 32 AMD EPYC cores, which it filled. Each figure is one backlog, with three controllers and no kill. Times are in seconds. The code is the commit "Experiment: a dozen backlogs in one lab, each with other limits".
+It ran on 32 AMD EPYC cores, which it filled. Each figure is one backlog, with three controllers and no kill. Times are in seconds. The code is at `b70f88a22`.
 
 | limits | half of the backlog | three quarters | 99% | the p90 of the next 4 s |
 |---|---|---|---|---|
@@ -44,7 +44,7 @@ The controllers had answered most of it after 1.5 to 2.3 s, and the rest was the
 
 ## Fair waiting
 
-At 1,500 commits a second, the median was 0.5 s and the slowest commit took 30 s. We guessed at the lottery of the 503s. But in a later ramp, nearly all of the slowest commits were the ten busiest tenants'. A round of thousands of tenants takes seconds, and a turn took only 32 of a tenant's commits, so its line grew until it was turned away.
+At 1,500 commits a second, the median was 0.5 s and the slowest commit took 30 s. We guessed at the lottery of the 503s. But in a later ramp, the slowest commits were mostly the busiest tenants'. A round of thousands of tenants takes seconds, and a turn took only 32 of a tenant's commits, so its line grew until it was turned away.
 Its wave then left it a debt of a dozen rounds. Yet those commits share a wave, and are the cheapest of all.
 
 A turn now takes 256 commits, and a debt in the queue of small waves is struck off after a second. Debts between tokens stay. A client that is told to wait goes back to the owner, since another controller would only pass the call on.
