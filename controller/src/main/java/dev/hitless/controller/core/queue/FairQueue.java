@@ -69,7 +69,7 @@ public final class FairQueue {
         tenantQueue = right;
         cost = expectedCost;
         expectedTurnMs = Long.MAX_VALUE;
-        if (tenantQueue.isEmpty() && tenantQueue.inFlightLimit.hasRoom(out.nowMs())) {
+        if (tenantQueue.isEmpty() && tenantQueue.inFlightLimit.hasRoom(out.nowMs()) && !(tenantQueue == wide && yields())) {
           tenantQueue.forgetDebts();
           takeTurn(asking.getFirst());
         } else {
@@ -182,6 +182,20 @@ public final class FairQueue {
     this.window = window;
     narrow = new TenantQueue(window);
     wide = new TenantQueue(window);
+    narrow.inFlightLimit.isNarrow = true;
+  }
+
+  private long calmMs;
+  private long busyMs = Long.MIN_VALUE / 2;
+
+  public boolean yields() {
+    if (narrow.inFlightLimit.used >= window) {
+      busyMs = out.nowMs();
+    } else if (out.nowMs() - busyMs > 200) {
+      calmMs = out.nowMs();
+      return false;
+    }
+    return out.nowMs() - calmMs < Knobs.now[5];
   }
 
   public Place newPlace(TenantId tenant) {
@@ -198,7 +212,7 @@ public final class FairQueue {
   /** Gives one tenant its turn, if there is room for one that waits. */
   public Optional<TenantId> nextTurn() {
     for (TenantQueue tenantQueue : List.of(narrow, wide)) {
-      if (!tenantQueue.isEmpty() && tenantQueue.inFlightLimit.hasRoom(out.nowMs())) {
+      if (!tenantQueue.isEmpty() && tenantQueue.inFlightLimit.hasRoom(out.nowMs()) && !(tenantQueue == wide && yields())) {
         TenantQueue.Turn turn = tenantQueue.next();
         turn.place().takeTurn(turn.token());
         return Optional.of(turn.place().tenant);

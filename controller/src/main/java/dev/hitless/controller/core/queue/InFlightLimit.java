@@ -35,7 +35,8 @@ final class InFlightLimit {
   private long samples;
   private long medianMs;
   private long lastWaveMs;
-  private long used;
+  long used;
+  boolean isNarrow;
 
   InFlightLimit(int minSize) {
     this.minSize = minSize;
@@ -43,7 +44,7 @@ final class InFlightLimit {
   }
 
   boolean hasRoom(long nowMs) {
-    return used < size
+    return used < Math.max(size, isNarrow ? (long) Knobs.now[1] * minSize : 0)
         && (begunMs.size() < MIN_WAVES
             || nowMs - begunMs.firstEntry().getValue() < MAX_WAVE_AGE_MS);
   }

@@ -282,7 +282,7 @@ public final class Rollouts {
       removals.forgetOld();
       stirWhere(awake, Rollout::isDue);
     }
-    if (nowMs >= nextRestingScanMs) {
+    if (!queue.yields() && nowMs >= nextRestingScanMs) {
       nextRestingScanMs = nowMs + SCAN_RESTING_EVERY_MS;
       for (Set<TenantId> due : restingUntilMs.headMap(nowMs, true).values()) {
         due.stream()

@@ -103,6 +103,7 @@ public final class CoreLoop implements Executor, AutoCloseable {
       execute(delivery);
       return true;
     }
+    dev.hitless.controller.core.queue.Knobs.see(call.getRequestId());
     boolean isLookup = call.getKind() != Call.Kind.COMMIT && call.getKind() != Call.Kind.VALIDATE;
     var line = new CallLines.Name(CallMemoryPool.tokenOf(call), isLookup);
     boolean isTaken = newCalls.offer(line, call.getTenant(), identity, delivery);
@@ -199,14 +200,14 @@ public final class CoreLoop implements Executor, AutoCloseable {
     }
     unflushedSinceNanos = began;
     long longest =
-        Math.max(Math.clamp(waitedNanos / 2, MIN_BATCH_NANOS, MAX_BATCH_NANOS), lastFlushNanos);
+        Math.max(Math.clamp(waitedNanos / 2, MIN_BATCH_NANOS, dev.hitless.controller.core.queue.Knobs.now[4] * 1_000_000L), lastFlushNanos);
     int tasks = 0;
     for (Inbox.Task task = first; task != null; tasks++) {
       task.run();
       long spentNanos = System.nanoTime() - began;
       task = spentNanos < longest ? inbox.poll(spentNanos < longest / 2) : null;
     }
-    takeNewCalls(behind ? Math.min(MIN_TURNS + tasks / TASKS_PER_TURN, MAX_TURNS) : MAX_TURNS);
+    takeNewCalls(behind ? Math.min(dev.hitless.controller.core.queue.Knobs.now[3] + tasks / TASKS_PER_TURN, dev.hitless.controller.core.queue.Knobs.now[2]) : dev.hitless.controller.core.queue.Knobs.now[2]);
     flush();
   }
 

@@ -118,17 +118,18 @@ final class Script {
 
   /** The callers stall until just before the leader is killed, and then send all that was due. */
   private void cloud() {
-    long backlogMs = Math.max(0, releaseFaults() - 100);
+    faults.add(10_000, "upgradeAgents", Map.of("batch", Math.max(1, clos.switches().size() / 50)));
+    faults.add(recipe.lengthMs() - 9_900, "killController", Map.of("target", "leader", "forMs", 3_000));
     var faultyFleet = new FaultyFleet(recipe.lengthMs(), clos, faults, random);
     var cloud = new CloudOperators(population, operators, faultyFleet, room, random);
     for (long atMs : operators.arrivals(0, recipe.lengthMs(), recipe.commitsPerSecond())) {
+      long backlogMs = Math.max(40_000, (atMs / 20_000 + 1) * 20_000);
       boolean isStalled = backlogMs - STALL_MS <= atMs && atMs < backlogMs;
       slots.add(
           isStalled
               ? new Slot(backlogMs, at -> cloud.everyday(at).labelled("backlog"))
               : new Slot(atMs, cloud::everyday));
     }
-    schedule(around(0.55), GROWTH_MS, recipe.commitsPerSecond(), cloud::growth);
     drawSlots();
     commits.replaceAll(faultyFleet::judged);
   }
