@@ -91,7 +91,9 @@ final class GrpcConnection extends ByteToMessageDecoder {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    channel.pipeline().addLast(tls.newHandler(channel.alloc()), connection);
+                    SslHandler secure =
+                        tls.newHandler(channel.alloc(), address.getHostString(), address.getPort());
+                    channel.pipeline().addLast(secure, connection);
                   }
                 })
             .connect(address);
