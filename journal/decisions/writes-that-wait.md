@@ -30,7 +30,7 @@ We took those for the causes, but mending them raised the figure only to 300. **
 | Only the pinned or doubted switch itself is written at once | No answer waits for the others | A new owner finds more flips unconfirmed, and repeats them |
 | An owner counts as busy from 30 rounds a second | Sharing pays long before a deciding thread is full | |
 | A write waits for up to 2 s | By a model with 0.4 urgent and 0.36 waiting writes a second on a stream, 30% of those that wait then need a message of their own, and not 70% | The last flip comes up to 2 s later, and the 12 s begin only then |
-| A collection's writes leave 1.8 s after the end of the first version's grace at the latest | A tester saw that the longer wait, after the 1.6 s of gathering, broke the promise of 14 s | A busy tenant's collections hardly wait |
+| A collection's writes leave 1.7 s after the end of the first version's grace at the latest | A tester saw that the longer wait, after the 1.6 s of gathering, broke the promise of 14 s | A busy tenant's collections hardly wait |
 | Four times a second, the waiting writes of a switch are released if its free room is under four times what they free | The room was judged only when the wait began, and for each tenant by itself | |
 | In the first 4 s of a queue of commits, waiting writes leave with no other, and may wait another 2 s | Even a write that shares a bundle costs its agent about a fifth of a millisecond | Under a longer queue they share messages as usual |
 | Meanwhile a tenant that has given up an attachment is drained 2 s later, unless a commit asks for it | Those drains were 7 messages for each commit, beside 27 writes | Such a commit waits for the drain |

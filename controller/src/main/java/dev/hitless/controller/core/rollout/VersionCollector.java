@@ -62,7 +62,7 @@ final class VersionCollector {
   /**
    * Old rules are promised to go within 2 s of their grace period's end. Their writes need some.
    */
-  private static final long MAX_LATENESS_MS = 1_800;
+  private static final long MAX_LATENESS_MS = 1_700;
 
   private final LedgerReplica replica;
   private final AgentSessions sessions;
