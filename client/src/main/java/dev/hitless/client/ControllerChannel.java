@@ -154,6 +154,7 @@ final class ControllerChannel {
   }
 
   void tick(boolean busy) {
+    authority.ifPresent(AuthorityFile::readIfDoubted);
     if (health.tick(busy, unanswered > 0)) {
       // gRPC would wait up to two minutes before dialling a controller that has come back.
       main.resetConnectBackoff();
@@ -208,6 +209,7 @@ final class ControllerChannel {
   <R> void send(
       EncodedRequest<R> request, Duration limit, Duration lifetime, Consumer<Reply<R>> onReply) {
     unanswered++;
+    health.onCallSent();
     usesBulk |= request.size() >= BULK_BYTES;
     long sentNanos = System.nanoTime();
     start(
@@ -259,8 +261,7 @@ final class ControllerChannel {
           @Override
           public void onClose(Status status, Metadata trailers) {
             if (status.getCause() != null) {
-              // The connection has failed, perhaps over a certificate from a new authority.
-              dispatcher.execute(() -> authority.ifPresent(AuthorityFile::readAgain));
+              authority.ifPresent(AuthorityFile::doubt);
             }
             var reply = new Reply<>(Optional.ofNullable(answer), status, trailers);
             dispatcher.execute(
