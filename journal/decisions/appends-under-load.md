@@ -49,7 +49,8 @@ So it halves an append where syncs take a few milliseconds, and whole commits ga
 
 ## What it costs
 
-A lone writer on a slow disk waits about 2 ms longer, since its next parcel no longer leaves just as the disk becomes free. Recovery is unchanged. The time between sites was not measured.
+A lone writer on a slow disk waits about 2 ms longer, since its next parcel no longer leaves just as the disk becomes free. In full-size `cloud`, on a quick disk, the log's threads went from 9% of a controller's CPU to 14%, which is about a tenth of a core. That is one run each, of builds that differ in much else. A longer least gap between parcels should take some of it back.
+Recovery is unchanged. The time between sites was not measured.
 
 ## Not built
 
