@@ -41,6 +41,7 @@ The run wrongly refused three commits, which were not traced.
 
 **At full size,** with the first five rows and other changes of that hour, `cloud` no longer collapsed, and its backlog had a p50 of 3.0 s and a p99 of 3.5 s, against 6.5 and 24 s. That is one run each, and the second was on a quicker host.
 The controllers had answered most of it after 1.5 to 2.3 s, and the rest was the client's stall.
+One run of `c40af60bf`, which still had that stall and those hedges, gave the backlog a p50 of 2.1 s and a p90 of 2.7 s, and the whole day a p99 of 2.25 s.
 
 ## Fair waiting
 
@@ -61,7 +62,7 @@ A turn now takes 256 commits, and a debt in the queue of small waves is struck o
 | Another token's p50, in ms | 286; 211 | 475; 513 |
 | Its p99 | 700; 435 | **1,079; 1,207** |
 
-**That build missed the other token's limit of 1 s.** Its window narrowed only while tenants waited for a turn, and the flood now waited in the lines instead. So a full window, or slow waves in a wide one, now count as strain too.
+**That build missed the other token's limit of 1 s.** Its window narrowed only while tenants waited for a turn, and the flood now waited in the lines instead. So a full window, or slow waves in a wide one, now count as strain too. Only `FairQueueTest` shows that. The flood was not measured again.
 
 On four cores that the whole lab shared, a backlog of 1,900 took 30 s before and after, and nothing was refused. There the processors are the only limit, and the wide window caused no collapse.
 
@@ -78,3 +79,5 @@ On four cores that the whole lab shared, a backlog of 1,900 took 30 s before and
 
 The machine is full. During the experiment's backlogs the deciding threads ran for 29% of the time, and waited for a core for another 48%. The agents took 13 of the 32 cores. A backlog is about 19,000 writes, and few of them share a message, since they go to 2,400 switches from three owners.
 Of a deciding thread's time, 46% went on applying records and 36% on advancing rollouts. Taking calls in was under 3%.
+
+The third of the backlog whose owner dies ends last. In the run of `c40af60bf`, the survivors applied the new ownership map 370 and 440 ms after the election, probably behind their own commits' records. A call that the client had moved to the other survivor then spent 200 to 400 ms being forwarded.
