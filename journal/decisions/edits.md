@@ -92,7 +92,7 @@ And a `baseVersion` first counted as knowing of the edits, so a program that sen
 - The burst misses its must, as above, and [still does with drafts made ahead](edits-ahead.md).
 - `cloud` still sends its machines as rules in JSON. The workload `boots` sends edits, but a tenant's edits there concern one machine, and they are a fifth of the commits.
   The commit `83b8674d` has a `cloud` that sends edits. It is not in the product, since it ran worse in both small runs, each on three saturated cores. At 48 switches it dropped 146 probes against none, and the bystanders' median was 1,846 ms against 161.
-  At 24 switches it dropped 180 against 9, and the median was 1,325 ms against 385. The drops were at closed links, a few seconds after the leader's pause, as rebooted leaves returned. They are not traced.
+  At 24 switches it dropped 180 against 9, and the median was 1,325 ms against 385. The drops were at closed links, a few seconds after the leader's pause, as rebooted leaves returned. [A later run](../runs/cloud-with-edits.md) points to a late refill.
 - The simulation's trial `EDITS`, one seed in 40, sends edits through faults and a restore, and sends them again. Its judge of the tables only counts an attachment's address flows, so a wrong source address or subnet there shows only if a probe meets it.
 - A tenant with blocks, with `paths` or with an open confirm window is compiled whole for each edit.
 - An edit is refused while its tenant has changes in JSON other than blocks, even if it only removes a machine.
