@@ -35,7 +35,7 @@ In `InheritedTenantsTest`, a new owner of 30 tenants on 100 switches made 2,970 
 ## What stands in the way
 
 In one full-size `cloud` with this change and others (`c40af60bf`), the upgrade's p99 was still **1.27 s, where the must is about 0.7**. That build lacked [the trial of a restarted controller](shares-follow-the-pace.md#after-a-restart).
-No commit took over 0.7 s at the three stops' handovers, or at the first two returns of shards. The third return took 1.5 s, in the agents' upgrade.
+No commit took over 0.7 s at the three stops' handovers, or at the first two returns of shards. The third return took 1.5 s, in the agents' upgrade. Commits took 0.9 s as the first controller's streams closed, which was also when three leaves failed.
 The other slow seconds came when leaves were isolated or refilled while only two controllers owned shards and the third was starting. Those took up to 1.5 s, and 2.4 s once the agents' upgrade had begun too.
 
 ## Not built
