@@ -25,5 +25,5 @@ Controllers and hubs keep gRPC's server, so every release can talk to every othe
 
 ## The cost
 
-There are 600 lines of ours where there was a library, and they read what a stolen controller sends. So a message, a window and the acknowledgements that wait all have bounds.
+There are 650 lines of ours where there was a library, and they read what a stolen controller sends. So a message, a window and the acknowledgements that wait all have bounds.
 A call that isn't read no longer holds up the others on its connection, since only its own window fills. A stream beyond the server's limit for a connection is refused and tried again, where gRPC queued it.

@@ -21,7 +21,7 @@ With the thin client, that run had 3.11 ms where 0.10.0 had 4.32. In one full-si
 It gains the thin client's 15%, and the barrier and system call that each round of questions no longer needs, which were not measured by themselves.
 
 **One switch holds up the others of its thread** only while its messages are encoded or copied. Long steps of its core run on a worker, and calls that wait for a disk, a database or Open vSwitch have their own threads, as before.
-At full size, with 48 agents to a thread, `cloud`'s paused, slow and rebooting switches caused no refusal elsewhere. Loading took 175 s where it had taken 274, and the agents' upgrade 248 s where it had taken 240.
+At full size, with 48 agents to a thread, `cloud`'s paused, slow and rebooting switches caused no refusal elsewhere. The agents' upgrade took 248 and 210 s in two runs, and 240 s in that of 0.10.0, whose host was slower. So it is no quicker. A controller that restarted got its streams back as soon as before.
 
 **Takeovers and handshakes keep their six lanes.** With one lane for the one thread, a process took over in 28 and 34 s where six threads took 25 and 26, on four crowded cores. With six lanes it took 23 s, beside 27 s for 0.10.0.
 

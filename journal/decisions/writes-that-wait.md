@@ -34,3 +34,8 @@ We took those for the causes, but mending them raised the figure only to 300. **
 | Four times a second, the waiting writes of a switch are released if its free room is under four times what they free | The room was judged only when the wait began, and for each tenant by itself | |
 | In the first 4 s of a queue of commits, waiting writes leave with no other, and may wait another 2 s | Even a write that shares a bundle costs its agent about a fifth of a millisecond | Under a longer queue they share messages as usual |
 | Meanwhile a tenant that has given up an attachment is drained 2 s later, unless a commit asks for it | Those drains were 7 messages for each commit, beside 27 writes | Such a commit waits for the drain |
+
+With all of these, 1,230 of 5,950 writes in a second left with another, in one full-size `cloud`. The changes for a backlog were not measured by themselves.
+
+**What is left.** The drains that free attachments unasked are still 1,470 questions and as many reports in a second, a quarter of the messages that are no signs of life. Each asks over all of its tenant's links in each of at least four rounds.
+And the search for a drain's longest path takes a worker about a second for each version of the tenant that grows by 1,000 machines.
