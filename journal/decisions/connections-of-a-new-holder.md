@@ -56,6 +56,8 @@ From level 14 the ledger also notes the prefixes that attachments give up, for a
 With its flip each edge gets `FormerHolderEntries` for it, one for each set bit of the version, which end the copy that a delivery would commit. A port's own entries used to erase the stamp before the delivery, and now only set its group bit.
 We first cleared its local bit instead. But the tracker gives a held copy of a fragment back to its next caller, and a source without that bit can pass for a packet that has yet to be stamped.
 
+At first the entries went only with the tenant's next write, which an edge whose slice is unchanged may never get. A lab failed for such leftovers. Now the record that ends the last displacement makes all edges untidy, and their owner writes to each once more.
+
 It costs a stored prefix for each removed machine of a tracked tenant, until that commit is in force, and a bundle in place of a plain flip when an address is handed over.
 The tests are `ConnectionOpenersTest.itLearnsNothingFromTheLastHolderWhoseEdgeIsLate`, which was expected to fail, and `AddressTakingsTest`.
 

@@ -3,7 +3,16 @@ package dev.hitless.controller.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
+import dev.hitless.policy.Action;
+import dev.hitless.policy.Addressing;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.Condition;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.MatchField;
+import dev.hitless.policy.Prefix;
+import dev.hitless.policy.Rule;
+import dev.hitless.wire.agent.Write;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
@@ -12,6 +21,26 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CommitTest extends ThreeSwitches {
+  @Test
+  void anEdgeThatWasToldOfAFormerHolderGetsAnotherWriteOnceNoEdgeCanServeThat() {
+    var tracking = new Rule(5, Match.of(List.of(Condition.of(MatchField.REPLY, 1))), Action.DROP);
+    Addressing address = Addressing.of(Prefix.parse("10.0.0.9"));
+    commit(
+        new Change.Builder()
+            .put(WEST, new Attachment(2, 10, 1, address))
+            .put(EAST, HOST)
+            .put(EAST, tracking),
+        Stage.COLLECTED);
+
+    commit(new Change.Builder().put(WEST, new Attachment(2, 10, 2, address)), Stage.COLLECTED);
+    bench.runUntil(() -> !acme().isUnfinished());
+
+    List<Write> writes = bench.agent(EAST).writes;
+    assertThat(writes.stream().flatMap(each -> each.getTakenList().stream()))
+        .anyMatch(each -> each.getDisplacedCount() > 0);
+    assertThat(writes.getLast().getTakenList()).isEmpty();
+  }
+
   @Test
   void aSwitchWhoseSliceDoesNotChangeIsNotWrittenTo() {
     assertThat(

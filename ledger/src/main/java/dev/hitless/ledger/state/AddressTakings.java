@@ -140,6 +140,10 @@ record AddressTakings(List<TakenAddresses> all) {
         .build();
   }
 
+  boolean displacesAny() {
+    return all.stream().anyMatch(each -> each.getDisplacedCount() > 0);
+  }
+
   /** Those that an edge has yet to act on if it stamps that version. */
   AddressTakings since(Version stamped) {
     return all.isEmpty()

@@ -255,6 +255,11 @@ public final class Tenant {
     return takings.all();
   }
 
+  /** Whether its edges are to hold entries against an address's former holder. */
+  public boolean hasFormerHolders() {
+    return takings.displacesAny();
+  }
+
   Tenant notingTakenAddresses(Wave wave, boolean isLevel14) {
     return changed(next -> next.takings = takings.after(wave, this, isLevel14));
   }
@@ -422,6 +427,10 @@ public final class Tenant {
           next.asPinned = without(asPinned, each -> progress.getWidenList().contains(each.value()));
           next.inForce = inForce.max(new Version(progress.getInForce()));
           next.takings = takings.since(next.inForce);
+          if (hasFormerHolders() && !next.hasFormerHolders()) {
+            // Those entries go only with a write.
+            next.untidy = union(next.untidy, committed().edges());
+          }
           next.announced = announced.max(new Version(progress.getAnnounced()));
           next.flipped = flipped.max(new Version(progress.getFlipped()));
           next.inForceExact =

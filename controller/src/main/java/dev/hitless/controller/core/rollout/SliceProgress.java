@@ -55,6 +55,13 @@ final class SliceProgress {
   private Version stampOnItsWay = Version.NONE;
   private OptionalLong confirmedDigest = OptionalLong.empty();
   private boolean writing;
+
+  /**
+   * As {@link Tenant#hasFormerHolders}, now and when the last write was sent. No digest shows it.
+   */
+  private boolean hasFormerHolders;
+
+  private boolean wasSentFormerHolders;
   private boolean suspect;
   private boolean needsWhole;
   private boolean mismatched;
@@ -79,6 +86,7 @@ final class SliceProgress {
   void follow(Tenant tenant, Proof current) {
     doubtfulStamps.removeIf(
         stamp -> tenant.live().stream().noneMatch(policy -> policy.version().equals(stamp)));
+    hasFormerHolders = tenant.hasFormerHolders();
     LiveSlice before = desired;
     desired = tenant.sliceOn(id);
     long digest = desired.equals(before) ? desiredDigest : desired.digest(tenant.number(), key);
@@ -132,6 +140,7 @@ final class SliceProgress {
   boolean isSatisfied() {
     return !writing
         && !suspect
+        && (hasFormerHolders || !wasSentFormerHolders)
         && confirmedDigest.isPresent()
         && confirmedDigest.getAsLong() == desiredDigest;
   }
@@ -213,6 +222,7 @@ final class SliceProgress {
   /** From here until the answer, the switch may hold the old slice or the new. */
   void onSent(Proof sent) {
     stampOnItsWay = sent.stamp();
+    wasSentFormerHolders = hasFormerHolders && edge;
     writing = true;
     freedEntries = 0;
     freesAttachments = false;

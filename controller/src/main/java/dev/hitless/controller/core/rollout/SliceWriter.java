@@ -104,7 +104,9 @@ final class SliceWriter {
       committedMs = out.nowMs();
     }
     Optional<List<SwitchId>> changed =
-        next == tenant ? Optional.empty() : next.switchesChangedSince(tenant);
+        next == tenant || next.hasFormerHolders() != tenant.hasFormerHolders()
+            ? Optional.empty()
+            : next.switchesChangedSince(tenant);
     tenant = next;
     unaffectedEdges.follow(next);
     current = SliceProgress.Proof.of(next);
