@@ -63,3 +63,5 @@ Each is one run on a crowded machine, and includes about 4 µs of the benchmark'
 
 Of the 19 s until the switches are heard, about 12 are the controllers' start. With 480 switches on four cores, that time went to compilers and TLS handshakes, and the deciding thread had under a tenth of a controller's CPU.
 A few switches' refill still passes through the owner's inbox several times. In `cloud`, a cold owner that was 0.6 s behind made one leaf miss its 5 s, before the changes for a few switches.
+The next run, of `c40af60bf`, dropped no probe. In its controllers' upgrade, refills were 6% of the two owners' deciding threads, but they come in bursts. In a second in which leaves returned, an owner wrote 1,800 slices and made 190 surveys,
+and its batches took 97% of the time, against 45 to 75% beside that. Some commits then still took over 0.6 s. Three point reads for each slice are most of that refill's cost, and a worker could make them while the switch's links open.
