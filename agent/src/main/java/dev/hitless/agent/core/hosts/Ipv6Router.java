@@ -102,7 +102,7 @@ public final class Ipv6Router {
 
   /**
    * The advertisements that are due. A new agent's are due at once, and then every ten minutes. So
-   * is one for a host that has lost something that it was told.
+   * is one for a host that has lost something that it was told, or gained an address.
    */
   public List<PortFrame> after(long elapsedMs) {
     nowMs += elapsedMs;

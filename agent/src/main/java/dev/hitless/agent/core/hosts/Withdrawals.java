@@ -26,6 +26,9 @@ final class Withdrawals {
     final SequencedMap<Announcement, Long> told = new LinkedHashMap<>();
 
     List<Announcement> withdrawn = List.of();
+
+    /** A running host asks for no advertisement, and so must be told of a further address. */
+    boolean hasNewAddress;
   }
 
   private final InstalledTables tables;
@@ -37,25 +40,29 @@ final class Withdrawals {
     this.tables = tables;
   }
 
-  /** Returns the attachments whose hosts have lost something since the last call. */
+  /**
+   * Returns the attachments whose hosts have lost something or gained an address since the last
+   * call.
+   */
   List<Attachment> update(long nowMs) {
     tables.stampedIpv6().forEach(at -> note(at, nowMs + REPEATED_SECONDS * 1_000L));
     hosts.values().forEach(host -> host.told.values().removeIf(until -> until <= nowMs));
     hosts
         .entrySet()
         .removeIf(each -> each.getValue().told.isEmpty() || find(each.getKey()).isEmpty());
-    var losers = new ArrayList<Attachment>();
+    var due = new ArrayList<Attachment>();
     hosts.forEach(
         (key, host) -> {
           Attachment at = find(key).orElseThrow();
           var lost = new ArrayList<>(host.told.keySet());
           lost.removeAll(Announcement.of(at));
-          if (!host.withdrawn.containsAll(lost)) {
-            losers.add(at);
+          if (host.hasNewAddress || !host.withdrawn.containsAll(lost)) {
+            due.add(at);
           }
           host.withdrawn = lost;
+          host.hasNewAddress = false;
         });
-    return losers;
+    return due;
   }
 
   /** The attachments whose hosts are or were told anything, as they are now. */
@@ -73,8 +80,11 @@ final class Withdrawals {
   }
 
   private void note(Attachment at, long untilMs) {
+    boolean isKnown = hosts.containsKey(keyOf(at));
     for (Announcement each : Announcement.of(at)) {
       Host host = hosts.computeIfAbsent(keyOf(at), _ -> new Host());
+      host.hasNewAddress |=
+          isKnown && each instanceof Announcement.OwnAddress && !host.told.containsKey(each);
       host.told.putLast(each, untilMs);
       if (host.told.size() > MAX_PER_HOST) {
         host.told.pollFirstEntry();

@@ -47,9 +47,9 @@ class Ipv6RouterTest {
 
     give("2001:db8:0:2:5054:ff:fe00:101", "2001:db8:0:1:5054:ff:fe00:101");
 
-    assertThat(offersAfter(1)).as("withdrawals").isEmpty();
-    assertThat(offersAfter(600_000))
+    assertThat(offersAfter(1))
         .containsExactly(new Offer(2, true, 1_800), new Offer(1, true, 1_800));
+    assertThat(offersAfter(1)).isEmpty();
   }
 
   @Test
