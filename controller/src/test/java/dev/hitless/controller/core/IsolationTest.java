@@ -3,6 +3,7 @@ package dev.hitless.controller.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
+import dev.hitless.controller.core.event.Event;
 import dev.hitless.controller.core.isolation.StatedEvictions;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.Attachment;
@@ -18,6 +19,7 @@ import dev.hitless.wire.ledger.Isolation;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Stage;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -99,6 +101,36 @@ class IsolationTest extends IsolatingEast {
     isolateEast();
 
     assertThat(StatedEvictions.in(bench.ledger())).isEmpty();
+  }
+
+  @Test
+  void itsLastAnswerBeforeAPlannedRebootDoesNotTakeItBack() {
+    administer(EAST, Isolation.Stage.LEAVING);
+    bench.run(1_000);
+    ControllerId first = bench.ledger().ownership().owners().getFirst();
+    var unread = new ArrayDeque<Runnable>();
+    bench.meter =
+        (at, piece, work) -> {
+          boolean isLate =
+              piece instanceof Event.AgentLost
+                  || (piece instanceof Event.AgentSaid said
+                      && bench.streamsOf(EAST).contains(said.stream()));
+          if (isLate && !at.equals(first)) {
+            unread.add(work);
+          } else {
+            work.run();
+          }
+        };
+    bench.run(500);
+    bench.disconnect(EAST);
+    bench.runUntil(() -> bench.ledger().isolations().stageOf(EAST) == Isolation.Stage.OUT);
+
+    while (!unread.isEmpty()) {
+      unread.remove().run();
+      bench.run(5);
+    }
+
+    assertThat(isolated()).containsExactly(EAST);
   }
 
   @Test

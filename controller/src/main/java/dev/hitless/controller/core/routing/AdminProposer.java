@@ -148,7 +148,8 @@ public final class AdminProposer {
       return;
     }
     boolean reconciled = recent.include(findings);
-    if (isolator.holdsOut(id)) {
+    // Records pass reports, so its last answer may be read after the record that says it has gone.
+    if (isolator.holdsOut(id) || findings.beforeReboot()) {
       return;
     } else if (reconciled && ledger.mayHaveMissedCommits(id)) {
       isolator.onReconciled(id);

@@ -17,6 +17,7 @@ import dev.hitless.wire.agent.GuardSet;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Survey;
+import dev.hitless.wire.ledger.Isolation;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -74,10 +75,13 @@ public final class SurveyScheduler {
   /**
    * A switch's digests by shard, as they were when it accepted a survey of that revision. The
    * guards are that survey's, if they are the ones in effect.
+   *
+   * @param beforeReboot the survey was sent while the switch was isolated to await its reboot
    */
   public record Findings(
       SwitchId switchId,
       long revision,
+      boolean beforeReboot,
       List<Long> digests,
       long routesDigest,
       Optional<GuardSet> guards) {}
@@ -329,6 +333,8 @@ public final class SurveyScheduler {
     toSweep.remove(agentSession);
     surveyedMs.putLast(agentSession, lastFlushMs);
     Survey.Builder survey = orderFor(ledger, agentSession.switchId);
+    boolean beforeReboot =
+        ledger.isolations().stageOf(agentSession.switchId) == Isolation.Stage.AWAITING_REBOOT;
     sender.send(
         agentSession,
         Order.newBuilder().setSurvey(survey),
@@ -342,6 +348,7 @@ public final class SurveyScheduler {
                 new Findings(
                     agentSession.switchId,
                     revision,
+                    beforeReboot,
                     answer.get().getSurveyed().getDigestsList(),
                     answer.get().getSurveyed().getRoutesDigest(),
                     Optional.of(survey.getGuards())
