@@ -34,20 +34,18 @@ class TermAndMembersFilesTest {
       throws Exception {
     try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
       cluster.nodes().forEach(node -> node.log.tolerateSilence(Cluster.PATIENCE));
-      Node leader = cluster.leader();
-      Node victim = cluster.others(leader).getFirst();
+      Node victim = cluster.others(cluster.leader()).getFirst();
       victim.commit("before");
       Path file = logFolderOf(victim).resolve(name);
       byte[] before = Files.readAllBytes(file);
       Path obstacle = obstruct(file, failing);
 
-      var _ = leader.log.handOverLeadership();
+      beginOneMoreTerm(cluster, victim);
 
       assertThat(victim.awaitFailure()).contains(MESSAGE, what + " can't be stored");
       cluster.crash(victim.name);
       assertThat(file).isRegularFile().hasBinaryContent(before);
       Files.deleteIfExists(obstacle);
-      cluster.nodes().forEach(node -> node.log.tolerateSilence(Duration.ZERO));
       assertThat(cluster.start(victim.name).read()).contains("before");
     }
   }
@@ -111,6 +109,25 @@ class TermAndMembersFilesTest {
       Files.write(file, whole);
       cluster.start("a").commit("afterwards");
     }
+  }
+
+  /** On a starved machine any member may lead by now, or none. */
+  private static void beginOneMoreTerm(Cluster cluster, Node victim) {
+    long term = latestTermIn(cluster);
+    cluster.nodes().forEach(node -> node.log.tolerateSilence(Duration.ZERO));
+    eventually(
+        "a later term begins",
+        () -> {
+          cluster.leader().log.handOverLeadership().exceptionally(_ -> null).get();
+          return victim.failure.isDone() || latestTermIn(cluster) > term;
+        });
+  }
+
+  private static long latestTermIn(Cluster cluster) {
+    return cluster.nodes().stream()
+        .mapToLong(node -> node.log.raftAssembly.raft.term())
+        .max()
+        .orElseThrow();
   }
 
   /** Either the file's draft can't be opened, or it can and has no room. */
