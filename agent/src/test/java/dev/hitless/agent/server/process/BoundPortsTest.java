@@ -396,6 +396,9 @@ class BoundPortsTest {
     plug("lodger", "ofport_request=2");
 
     List<String> unwatched = exits("till", 2);
+    restartAgent();
+
+    assertShutOut("lodger");
     KnownBug.shows("3-T21", "lodger", () -> assertThat(unwatched).isEmpty());
   }
 
