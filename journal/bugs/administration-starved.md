@@ -14,6 +14,8 @@
 | A revision for each subject | Each kind of record would have to state all that it has read, and one that is forgotten is a wrong answer |
 | Send all changes to the leader | Isolations and routes are judged by what their own controller has heard |
 
-**The tests.** `AdminTurnsTest`.
+A second reader found that the first version could starve callers. Reports of ready switches don't yield to each other, so a distant controller's lost for as long as switches kept returning, and every caller's change waited for it. Now any such report that applies ends the turn of all.
+
+**The tests.** `AdminTurnsTest` and `ReadyTurnsTest`.
 
 **The cost.** A distant controller needs about four round trips for a record, and the stream pauses for one or two of them. No format changes.

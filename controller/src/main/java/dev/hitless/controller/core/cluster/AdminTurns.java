@@ -29,6 +29,9 @@ final class AdminTurns {
     var proposer = new Proposer(record.getAuthor(), record.getAdmin().getKindCase());
     if (isStale) {
       losers.merge(proposer, new Losses(1, nowMs), (was, _) -> new Losses(was.count() + 1, nowMs));
+    } else if (proposer.kind() == KindCase.SWITCHES_READY) {
+      // These don't yield to each other, so a loser among them might hold all others up for ever.
+      losers.keySet().removeIf(each -> each.kind() == KindCase.SWITCHES_READY);
     } else {
       losers.remove(proposer);
     }
