@@ -64,6 +64,10 @@ final class SliceProgress {
   private boolean wasSentFormerHolders;
   private boolean suspect;
   private boolean needsWhole;
+
+  /** Of the last write. A repair may ask for the whole slice while a difference is on its way. */
+  private boolean wasSentWhole;
+
   private boolean mismatched;
   private boolean needsClearing;
   private int failures;
@@ -222,6 +226,7 @@ final class SliceProgress {
   /** From here until the answer, the switch may hold the old slice or the new. */
   void onSent(Proof sent) {
     stampOnItsWay = sent.stamp();
+    wasSentWhole = needsWhole;
     wasSentFormerHolders = hasFormerHolders && edge;
     writing = true;
     freedEntries = 0;
@@ -263,7 +268,7 @@ final class SliceProgress {
                 || (declined.getCause() == Declined.Cause.FULL && mismatched))
             && sent.attempt() == 0
             && failures >= MAX_DOUBLINGS;
-    if (declined.getCause() == Declined.Cause.MISMATCH && !needsWhole) {
+    if (declined.getCause() == Declined.Cause.MISMATCH && !wasSentWhole) {
       needsWhole = true;
       mismatched = true;
     } else {
