@@ -109,6 +109,8 @@ From level 14, `RuleForm` takes the level to files, edits and rollbacks.
 - A policy without twins is outdated if its file compiles to some. That also recognises the older form of a side with over 256 prefixes, which no look at the rules alone can.
 - Three changes must do without new entries, and keep the older form of a tenant that has it: a removal on a full table, a removal beside a change in JSON, and an automatic rollback.
 
+A second reader found that any rule in JSON with `inPort`, a stage and `related` passed for a twin. A removal that spares entries could drop it, and an agent wrote another entry for fragments than 0.10.0 does. A twin is now known by its priority and its form too (`FragmentFlowsTest`). Only an exact copy of one, beside a file's rules, still passes for it.
+
 **The tests** are `aGatewayCannotForgeAnErrorAboutAMachineWithinItsPrefix`, `norAboutAClientWithinIt` and `aRuleForHundredsOfOtherPrefixesLetsNoErrorPass` in `IcmpErrorsTest`, `ConnectionEndsTest`, and two in `TakingAwayTest` that cross the raise.
 
 **The cost** is two more entries on a gateway's switch for each prefix of endpoints within the gateway, if that switch has a tracked rule. A file that nearly filled that switch can be refused. The lab's workloads with groups can't be judged across the raise.

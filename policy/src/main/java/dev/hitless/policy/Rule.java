@@ -9,6 +9,14 @@ public record Rule(int priority, Match match, Action action) implements Entry {
   /** It is above all that a network file compiles to. */
   public static final int LOWEST_PRIORITY_OF_BLOCKS = 2_001;
 
+  /** A network file's lookups of errors add their prefix's length to it. */
+  public static final int LOWEST_PRIORITY_OF_ERROR_LOOKUPS = 1_200;
+
+  /** Beside those lookups, a network file drops errors with a forged source at this one. */
+  public static final int PRIORITY_OF_FORGED_ERRORS = 1_998;
+
+  private static final int LONGEST_PREFIX = 128;
+
   public Rule {
     InvalidPolicyException.requireRange("priority", priority, 1, HIGHEST_PRIORITY);
     if (action instanceof Action.NextStage next
@@ -30,10 +38,13 @@ public record Rule(int priority, Match match, Action action) implements Entry {
 
   /** Whether it is like those by which a network file looks up the ICMP errors of one port. */
   public boolean looksErrorsUp() {
+    int length = priority - LOWEST_PRIORITY_OF_ERROR_LOOKUPS;
     return match.inPort() != Match.ANY
         && match.stage() != Match.ANY
         && match.valueOf(MatchField.RELATED) == 1
-        && priority < LOWEST_PRIORITY_OF_BLOCKS;
+        && (match.names(MatchField.REPLY)
+            ? length >= 0 && length <= LONGEST_PREFIX
+            : priority == PRIORITY_OF_FORGED_ERRORS && action.equals(Action.DROP));
   }
 
   @Override

@@ -115,7 +115,7 @@ public final class ForgedErrors {
                 entries.higherKey(source) instanceof Prefix it && source.contains(it);
             if (action.equals(Action.DROP) && !hasInner) {
               Match forged = lookup.entry(source, action).match().and(RELATED);
-              added.add(new Rule(Priorities.RELATED, forged, action));
+              added.add(new Rule(Rule.PRIORITY_OF_FORGED_ERRORS, forged, action));
             }
           });
     }

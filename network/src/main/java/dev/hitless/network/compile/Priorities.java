@@ -23,7 +23,7 @@ final class Priorities {
   static final int CLAUSES = 1200;
 
   /** Only in the stages that look sources up, which have no clauses. */
-  static final int CONNECTION_ENDS = CLAUSES;
+  static final int CONNECTION_ENDS = Rule.LOWEST_PRIORITY_OF_ERROR_LOOKUPS;
 
   static final int RELATED = 1998;
   static final int NO_REPLY = 1999;

@@ -65,6 +65,9 @@ public final class FragmentFlows {
    * later stage.
    */
   static boolean mayPassUntracked(Slice slice) {
+    if (slice.rulesAboutConnections().findAny().isEmpty()) {
+      return true; // Only another of its tenant's versions tracks.
+    }
     // No fragment is a related error.
     List<Action> actions =
         slice
@@ -72,9 +75,6 @@ public final class FragmentFlows {
             .filter(rule -> !rule.looksErrorsUp())
             .map(Rule::action)
             .toList();
-    if (actions.isEmpty()) {
-      return true; // Only another of its tenant's versions tracks.
-    }
     return actions.stream().allMatch(Action.NextStage.class::isInstance)
         && actions.stream()
             .map(Action.NextStage.class::cast)
