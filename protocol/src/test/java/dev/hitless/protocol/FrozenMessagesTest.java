@@ -24,7 +24,8 @@ class FrozenMessagesTest {
           entry(10, 2530929626L),
           entry(11, 2851501784L),
           entry(12, 940307342L),
-          entry(13, 2303258886L));
+          entry(13, 2303258886L),
+          entry(14, 2743878970L));
 
   @Test
   void aChangeOfFeaturesOrOfWhatNodesStoreAndExchangeTakesANewLevel() {
@@ -41,8 +42,6 @@ class FrozenMessagesTest {
         .sorted()
         .forEach(line -> checksum.update(line.getBytes(UTF_8)));
 
-    if (CHECKSUMS.containsKey(FormatLevel.SUPPORTED)) {
-      assertThat(checksum.getValue()).isEqualTo(CHECKSUMS.get(FormatLevel.SUPPORTED));
-    }
+    assertThat(checksum.getValue()).isEqualTo(CHECKSUMS.get(FormatLevel.SUPPORTED));
   }
 }

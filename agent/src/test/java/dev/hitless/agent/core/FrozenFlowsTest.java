@@ -42,7 +42,9 @@ class FrozenFlowsTest {
     "12, ADVERTISING, 2274435864",
     "12, SOLICITING, 2021729356",
     "13, ADVERTISING, 2094947399",
-    "13, SOLICITING, 807779813"
+    "13, SOLICITING, 807779813",
+    "14, ADVERTISING, 2094947399",
+    "14, SOLICITING, 807779813"
   })
   void aReleasedLevelKeepsItsFlowEntries(int level, Ipv6Fixtures ipv6, long expected)
       throws IOException {

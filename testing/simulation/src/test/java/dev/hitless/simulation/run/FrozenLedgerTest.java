@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Whatever a replica makes of a record is a format. Never record a released level's logs again. */
 class FrozenLedgerTest {
   @ParameterizedTest
-  @ValueSource(ints = {6, 7, 8, 9, 10, 11, 12, 13})
+  @ValueSource(ints = {6, 7, 8, 9, 10, 11, 12, 13, 14})
   void theLogsOfAReleasedLevelGiveTheStoresThatItsOwnReleaseMade(int level) throws IOException {
     List<RecordedLogs.Log> logs =
         RecordedLogs.read(
