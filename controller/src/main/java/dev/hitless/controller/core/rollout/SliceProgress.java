@@ -43,6 +43,10 @@ final class SliceProgress {
   private boolean edge;
   private long freedEntries;
   private boolean freesAttachments;
+
+  /** False once it has confirmed a write, until one is sent that frees a port and VLAN. */
+  private boolean mayHoldFreedPlace = true;
+
   private Proof proven;
 
   /** Until it confirms a write, an earlier rollout may have sent it any stamp up to this one. */
@@ -230,6 +234,7 @@ final class SliceProgress {
     wasSentFormerHolders = hasFormerHolders && edge;
     writing = true;
     freedEntries = 0;
+    mayHoldFreedPlace |= freesAttachments;
     freesAttachments = false;
     suspect = false;
     confirmedDigest = OptionalLong.empty();
@@ -239,6 +244,7 @@ final class SliceProgress {
     writing = false;
     needsWhole = false;
     mismatched = false;
+    mayHoldFreedPlace = false;
     failures = 0;
     lastDecline = Optional.empty();
     confirmedDigest = OptionalLong.of(digest);
@@ -260,11 +266,15 @@ final class SliceProgress {
    * has gone back to an older state, in which two tenants may each wait for the other's place.
    * Likewise they may each wait for the other's room. But a switch may also be full for another
    * reason, so only a slice that is known to be wrong is removed for that.
+   *
+   * @param mayHaveMissedCommits then the other tenant's removal may only be late, and the slice
+   *     stays unless it may be in that tenant's way
    */
-  void onDeclined(Declined declined, Proof sent, long nowMs) {
+  void onDeclined(Declined declined, Proof sent, boolean mayHaveMissedCommits, long nowMs) {
     writing = false;
+    boolean mayBeInTheWay = !mayHaveMissedCommits || mayHoldFreedPlace || mismatched;
     needsClearing =
-        (declined.getCause() == Declined.Cause.ATTACHMENT_IN_USE
+        ((declined.getCause() == Declined.Cause.ATTACHMENT_IN_USE && mayBeInTheWay)
                 || (declined.getCause() == Declined.Cause.FULL && mismatched))
             && sent.attempt() == 0
             && failures >= MAX_DOUBLINGS;

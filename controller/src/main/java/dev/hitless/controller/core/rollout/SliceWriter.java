@@ -366,7 +366,8 @@ final class SliceWriter {
                 declined.getCause() == Declined.Cause.MISMATCH
                     ? CoreCounters.Name.WRITES_MISMATCHED
                     : CoreCounters.Name.WRITES_DECLINED);
-            sliceProgress.onDeclined(declined, proof, out.nowMs());
+            sliceProgress.onDeclined(
+                declined, proof, mayHaveMissedCommits(sliceProgress.id), out.nowMs());
             askForStampIfPinned(sliceProgress);
             if (declined.getCause() == Declined.Cause.MISMATCH) {
               sessions.suspectSlices().onWrong(sliceProgress.id, tenant.number());
