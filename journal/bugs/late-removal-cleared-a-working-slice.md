@@ -13,7 +13,8 @@ Clearing a slice frees two tenants that wait for each other's place. It assumed 
 
 ## The fix
 
-On a switch that may have missed commits, a slice is cleared only if it may be in another tenant's way: the switch has confirmed no write of this rollout, or a later write frees a place, or the slice has mismatched. It costs nothing.
+On a switch that may have missed commits, a slice is cleared only if it may be in another tenant's way: the switch has confirmed no write of this rollout, or a later write frees a place, or the slice has mismatched. It costs one search for each attachment when a version with other attachments is collected.
+Our first version took any change of attachments for a freed place, and the seed failed 0.7 s later.
 `SliceProgressTest` fails without the fix, and the seed passes with it.
 
 ## What is left

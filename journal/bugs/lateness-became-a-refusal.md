@@ -15,6 +15,10 @@ A request is dated back only if its socket has not been found empty since the st
 
 Our first version failed seed 22: a true conflict with a time-out of 6 ms got 503s for ever, since asking took that long. The usual time of asking now counts as the commit's own work.
 
+Our second version failed seeds 1640, 1945 and 2155. Two tenants' commits each awaited the other's removal, and took all the room, so neither removal got into its queue, and all got 503s for ever.
+After 5 s, the wider search is now left out if the holder has a commit that awaits an attachment too. `butTwoTenantsWhoseRemovalsStayOutsideDoNotWaitForEachOtherForEver` fails without that. Leaving it out at once would refuse busy tenants' successors in any overload.
+Commits with less than 5 s never get that far, and the removals must then get in while those are back with their callers.
+
 | option | why not |
 |---|---|
 | Remember for longer at the holder's owner | It never sees most late removals, and forgets the rest when its shards move |

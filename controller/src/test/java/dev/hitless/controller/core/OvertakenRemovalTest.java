@@ -145,6 +145,22 @@ class OvertakenRemovalTest extends ThreeSwitches {
   }
 
   @Test
+  void butTwoTenantsWhoseRemovalsStayOutsideDoNotWaitForEachOtherForEver() {
+    assertThat(bench.await(take(new Change.Builder().put(EAST, OTHER_HOST))).hasCommitted())
+        .isTrue();
+    Change leaving = new Change.Builder().delete(EAST, OTHER_HOST).build(false);
+    bench.holdUp(owner(), Bench.commitOf(taker, "leaving", leaving, Stage.IN_FORCE));
+    bench.holdUp(owner(), removal());
+
+    Change taking = new Change.Builder().put(WEST, HOST).build(false);
+    CallId first = submit(Bench.commitOf(taker, "r", taking, Stage.IN_FORCE).setTimeoutMs(10_000));
+    bench.run(1_000);
+    submit(call(new Change.Builder().put(EAST, OTHER_HOST), Stage.IN_FORCE).setTimeoutMs(10_000));
+
+    assertConflict(first, 5_000);
+  }
+
+  @Test
   void soItDoesIfThatIsADeletion() {
     Call.Builder deletion = call(new Change.Builder(), Stage.IN_FORCE).setRollbackTo(0);
     bench.holdUp(bench.controllers.lastKey(), deletion);

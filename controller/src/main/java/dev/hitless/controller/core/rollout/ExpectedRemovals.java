@@ -32,6 +32,9 @@ final class ExpectedRemovals {
   private static final long REMEMBER_MS = 3L * CallAnswers.MAX_RETRY_AFTER_MS;
   private static final long MAX_REMEMBERED_BYTES = 8 << 20;
 
+  /** After so long, the two tenants may each be keeping the other's removal out of its queue. */
+  private static final long MAYBE_IN_A_CIRCLE_MS = 5_000;
+
   private record TurnedAway(Call call, long untilMs) {}
 
   private final LedgerReplica replica;
@@ -84,7 +87,8 @@ final class ExpectedRemovals {
     } else if (replica.owns(held.holder())) {
       RemovalState state = stateOf(held, waiting);
       if (state == RemovalState.REMOVAL_EXPECTED
-          || !replica.ledger().has(Feature.REMOVALS_SOUGHT_EVERYWHERE)) {
+          || !replica.ledger().has(Feature.REMOVALS_SOUGHT_EVERYWHERE)
+          || mayWaitInACircle(query, waiting)) {
         answer(from, state);
         return;
       }
@@ -95,6 +99,12 @@ final class ExpectedRemovals {
           .forEach(each -> search.addJudged(Rollback.hashOf(each.id())));
       search(from, query.toBuilder().setSearch(search).build());
     }
+  }
+
+  /** Commits that wait for other tenants' attachments can take all of the holder's room. */
+  private static boolean mayWaitInACircle(RemovalQuery query, List<PendingCommit> waiting) {
+    return query.getWaitedMs() >= MAYBE_IN_A_CIRCLE_MS
+        && waiting.stream().anyMatch(each -> each.inquiry.isPresent());
   }
 
   private void search(ReplyAddress asker, RemovalQuery query) {

@@ -44,6 +44,9 @@ final class SliceProgress {
   private long freedEntries;
   private boolean freesAttachments;
 
+  /** Whether the next write leaves a port and VLAN, and doesn't only add or change attachments. */
+  private boolean freesPlace;
+
   /** False once it has confirmed a write, until one is sent that frees a port and VLAN. */
   private boolean mayHoldFreedPlace = true;
 
@@ -118,9 +121,13 @@ final class SliceProgress {
       }
     }
     freedEntries += old.size();
-    freesAttachments |=
-        old.attachmentCount() > 0
-            && (desired.isAbsent() || !old.hasAttachmentsOf(desired.rows().getLast().slice()));
+    Slice newest = desired.isAbsent() ? Slice.EMPTY : desired.rows().getLast().slice();
+    if (old.attachmentCount() > 0 && !old.hasAttachmentsOf(newest)) {
+      freesAttachments = true;
+      freesPlace |=
+          old.attachments().stream()
+              .anyMatch(each -> !newest.hasAttachment(each.port(), each.vlan()));
+    }
   }
 
   /** The next write removes at most so many. */
@@ -234,7 +241,8 @@ final class SliceProgress {
     wasSentFormerHolders = hasFormerHolders && edge;
     writing = true;
     freedEntries = 0;
-    mayHoldFreedPlace |= freesAttachments;
+    mayHoldFreedPlace |= freesPlace;
+    freesPlace = false;
     freesAttachments = false;
     suspect = false;
     confirmedDigest = OptionalLong.empty();
