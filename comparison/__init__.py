@@ -1,1 +1,1 @@
-"""Runs the same changes, faults and packets on hitless and on OVN. See docs/results.md."""
+"""Runs the same changes, faults and packets on hitless and on OVN. See CONTRIBUTING.md."""

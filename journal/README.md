@@ -69,29 +69,40 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 
 ## Speed
 
+- [A controller's heap stays nearer to what it holds](decisions/a-controllers-memory.md)
 - [A controller's return](decisions/a-controllers-return.md)
 - [A new agent's first writes](decisions/a-new-agents-first-writes.md)
+- [The agent speaks gRPC without gRPC's client](decisions/a-thin-grpc-client.md)
 - [A wide commit, step by step](decisions/a-wide-commit-step-by-step.md)
 - [Checking ambiguity by splitting on bits](decisions/ambiguity.md)
+- [An append waits for one sync and a half, however many controllers write](decisions/appends-under-load.md)
 - [Garbage collectors and large pages](decisions/collectors-and-pages.md)
 - [What taking nothing on trust costs](decisions/cost-of-checking.md)
 - [What limits `peak`, and what was taken off the deciding thread](decisions/deciding-thread.md)
 - [Edits are compiled while the wave before them is on its way](decisions/edits-ahead.md)
 - [Which flips a commit waits for](decisions/fewer-flips.md)
+- [The agents of a process share their wake-ups](decisions/fewer-wake-ups.md)
 - [Controllers use G1 and large pages](decisions/g1-for-controllers.md)
+- [A new owner takes up its tenants in turn](decisions/inherited-tenants.md)
+- [Letting a backlog out at once](decisions/letting-a-backlog-out.md)
 - [New calls wait apart from the work under way](decisions/new-calls-wait-apart.md)
 - [One ledger write on a commit's path, against two](decisions/one-ledger-write.md)
+- [All compiles share one table of the unusable links](decisions/one-table-of-links.md)
 - [Messages cost more than flow entries do](decisions/one-thread-for-an-agent.md)
 - [A wide commit's writes leave first, and its rules arrive packed](decisions/packed-commits.md)
 - [Where a start's time went](decisions/quick-starts.md)
+- [A commit's tenant is read before the deciding thread needs it](decisions/reading-ahead.md)
+- [Refilling in a window, tenant after tenant](decisions/refill-in-a-window.md)
 - [A restarted controller rehearses while the others can spare it](decisions/rehearsing-while-spared.md)
 - [Shards are spread over all controllers](decisions/shard-placement.md)
+- [A controller's share of the shards follows its pace](decisions/shares-follow-the-pace.md)
 - [Short time slices from Linux gained nothing](decisions/short-time-slices.md)
 - [The size of a live slice is worked out from the edits between its versions](decisions/slice-sizes-from-edits.md)
 - [Every process starts from a cache of its classes](decisions/start-up-caches.md)
 - [Who writes to RocksDB, and how often it compacts](decisions/store-writes.md)
 - [After a handover the switches are surveyed in turn](decisions/surveys-after-a-handover.md)
 - [Ten times the fabric](decisions/ten-times-the-fabric.md)
+- [A controller's threads keep their usual priority](decisions/thread-priorities.md)
 - [The timeline of a wide commit, and the serial work that was taken out](decisions/timeline-of-a-wide-commit.md)
 - [An attachment that is given up is freed at once](decisions/vacant-attachments.md)
 - [A fresh JVM rehearses before it serves](decisions/warm-up.md)
@@ -236,6 +247,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 
 - [An add under way undid a remove that was answered (K22)](bugs/add-undoes-remove.md)
 - [Controllers did not mend common faults of addresses, logs and proxies (Y3 to Y7, Y9)](bugs/addresses-logs-and-proxies.md)
+- [A stream of administrative changes starved all others (TC2)](bugs/administration-starved.md)
 - [A tracked packet was let in by one version and judged by the next (3-R2)](bugs/admitted-by-one-version.md)
 - [An adopted switch lost its machines to a new bridge or a new id (TO3, TO4)](bugs/adopted-interfaces-lost-their-ports.md)
 - [Adoption took down an old fabric that ran BFD (3-F1)](bugs/adoption-broke-the-old-bfd.md)
@@ -249,6 +261,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [With one voter and a dead listener, nothing expired (3-T11)](bugs/age-stood-still-beside-a-dead-listener.md)
 - [An agent's certificate ended with no warning (K15)](bugs/agent-certificate-ended.md)
 - [A restore brought an agent's revoked certificate back (K11)](bugs/agents-remember-revocations.md)
+- [An upgrade stopped for an alarm that moved up into the first ten (OP7)](bugs/alarm-moved-into-the-first-ten.md)
 - [Two new alarms named their tenant to every token](bugs/alarms-named-a-tenant.md)
 - [Two alerts stayed silent (3-T20)](bugs/alerts-that-stayed-silent.md)
 - [A link's answer crashed the built-in switch](bugs/answer-crashed-the-switch.md)
@@ -288,11 +301,13 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [`certs` signed with the key of a replaced authority (3-O7)](bugs/certs-signed-with-the-wrong-key.md)
 - [The checker ignored an attachment's sources (G5)](bugs/checker-ignored-sources.md)
 - [The lab's checker ignored `towards` (3-Q3, 3-Q4)](bugs/checker-ignored-towards.md)
+- [The Java client stood still for two seconds when a controller died](bugs/client-stalled-after-a-death.md)
 - [A step of all clocks ended confirm windows early (Y14)](bugs/clock-step-ended-windows.md)
 - [Links to a distrusted switch were listed as up (3-T102)](bugs/closed-links-listed-as-up.md)
 - [A commit was in force across a silent switch's closed port](bugs/closed-port-at-a-silent-switch.md)
 - [A commit with its id in the header was made twice (3-D7)](bugs/commit-id-in-the-header.md)
 - [A commit could land after `cluster hold` had been answered](bugs/commit-landed-under-a-hold.md)
+- [The queue lacked the commits in a busy controller's lines (11-N13)](bugs/commits-in-the-lines-were-not-listed.md)
 - [A crash lost the last commits from the audit trail (K28)](bugs/commits-missing-from-the-audit-trail.md)
 - [Commits that failed undid a rollback or a patient commit, and a bound stopped a confirmation](bugs/commits-that-undid-others.md)
 - [A starved leader compared its disk with stale heartbeats](bugs/compared-with-stale-heartbeats.md)
@@ -380,6 +395,8 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A folder, repeated under its request id, undid a later commit (3-A4)](bugs/folder-repeat-undoes.md)
 - [A forced start erased the last copy of commits (3-D5)](bugs/forced-start-erases-last-copy.md)
 - [A forced start stayed armed](bugs/forced-start-stayed-armed.md)
+- [Forgetting a ping of IPv6 aborted Open vSwitch (TF1)](bugs/forgetting-a-ping-aborted-the-switch.md)
+- [Forgetting many pings stalled the switch (TF5)](bugs/forgetting-pings-stalled-the-switch.md)
 - [A repeated administrator's call was made again after 400,000 others](bugs/forgotten-admin-calls.md)
 - [A host went on sending from its former IPv6 prefix (3-X8)](bugs/former-prefix-stayed-preferred.md)
 - [A refilled founder elected itself, and a name that returned exited (L2, L9)](bugs/founder-elects-itself.md)
@@ -426,6 +443,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Reading a large slice stopped Open vSwitch's forwarding (S3)](bugs/large-dumps.md)
 - [`apply` of a folder of large files applied none (TC3)](bugs/large-folder-was-never-applied.md)
 - [The manual's largest tenant could be neither applied nor deleted (LI6)](bugs/largest-tenant-fitted-no-record.md)
+- [A switch's last answer ended its planned isolation](bugs/last-answer-ended-an-isolation.md)
 - [A machine without an id was served as the next tenant's after an isolation (AB1)](bugs/last-machine-without-an-id.md)
 - [An acknowledged commit overflowed table 7 at its flip (3-R7)](bugs/last-table-overflowed.md)
 - [A fabric edit took a tenant's last working path (3-T8)](bugs/last-working-path-removed.md)
@@ -434,8 +452,10 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A late snapshot chunk gave two leaders (L1)](bugs/late-chunk.md)
 - [A commit after the confirm window stopped the rollback for good (3-R3)](bugs/late-commit-ended-the-rollback.md)
 - [A late commit is refused only for what was in its way](bugs/late-commits.md)
+- [Another tenant's late removal cleared a working slice on an isolated switch](bugs/late-removal-cleared-a-working-slice.md)
 - [A request that was held up is not begun](bugs/late-requests.md)
 - [Under overload a rebooted switch came back late, and its packets were dropped](bugs/late-returns.md)
+- [A late controller finally refused valid commits (FS3, 11-N31, RC4)](bugs/lateness-became-a-refusal.md)
 - [A leader that could commit nothing stayed leader (TR3)](bugs/leader-that-could-not-commit-stayed.md)
 - [The agent's copy of a delivered packet entered the fabric again (3-R4)](bugs/learning-copy-entered-again.md)
 - [A host without a `mac` gets half of its answers to ARP (3-T103)](bugs/learning-halves-arp-answers.md)
@@ -465,6 +485,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [An agent that had missed the move of a link kept it closed (K4)](bugs/missed-move-kept-a-link-closed.md)
 - [Revocations that got no receipt (K11)](bugs/missing-receipts.md)
 - [A modified steering flow went unseen (3-F7)](bugs/modified-steering-went-unseen.md)
+- [More removals were refused on a full table (TF3)](bugs/more-removals-needed-room.md)
 - [A moved machine's replies were dropped though its client had sent (3-X7)](bugs/move-forgot-connections.md)
 - [A move stalled the machine's TCP connections (3-N3, 3-X6)](bugs/move-stalled-connections.md)
 - [After two moves, a connection was cut with another rule (3-T25)](bugs/moved-connection-went-with-another-rule.md)
@@ -485,10 +506,13 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Nothing warned of the controllers' certificates (3-O10)](bugs/no-warning-of-controllers-certificates.md)
 - [Two controllers each left the lead to the other (10-S2)](bugs/nobody-would-lead.md)
 - [A machine that changed from its port's number to its interface's id was cut off for 12 s (9-T1)](bugs/number-kept-the-interface.md)
+- [An attachment took another tenant's interface by its number (TF2)](bugs/number-took-anothers-interface.md)
 - [Old disks gave a tenant's number out twice (K2)](bugs/numbers-used-twice.md)
 - [A huge version got a 503, and `..` could be committed but not looked up (C, "Small")](bugs/odd-version-and-id.md)
 - [After one outage, a tenant that committed steadily never committed again](bugs/old-commits-undid-every-wave.md)
 - [Disks from before the cluster grew started without the newer voters](bugs/old-disks-of-five.md)
+- [A busy owner kept old rules for 15.5 s](bugs/old-rules-outstayed-14-s.md)
+- [Large tenants' old versions filled the heap (LV1)](bugs/old-versions-filled-the-heap.md)
 - [At level 5 an agent of the release before ousted the serving one (T1)](bugs/older-agent-ousts.md)
 - [An agent that was too old for the level deleted routes and guards (3-O1)](bugs/older-agent-took-the-switch.md)
 - [A replaced agent put older rules over saved flows (T3)](bugs/older-rules-over-saved-flows.md)
@@ -501,8 +525,10 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [One controller that was filled from a backup overruled two intact disks](bugs/one-restored-overruled-two.md)
 - [Two releases had one version](bugs/one-version-for-two-releases.md)
 - [Controllers behind a one-way cut kept their shards (TR1, TR2)](bugs/one-way-cuts-kept-their-shards.md)
+- [One tenant's waiting commit kept a switch isolated (AB6)](bugs/open-wave-kept-a-switch-isolated.md)
 - [A busy server without a `mac` got no answers to its ARP (3-N9)](bugs/openings-starved-arp.md)
 - [Hosts that are not the lab's](bugs/other-hosts.md)
+- [Just after a raise, no tenant was said to be outdated (OP6)](bugs/outdated-search-of-the-level-before.md)
 - [A witness vouched for a stop that was out of date (K1, K21)](bugs/outdated-stop.md)
 - [A controller that outlived a forced start gave out versions twice (K3)](bugs/outliving-a-forced-start.md)
 - [A command exited with 0 though its output was cut off](bugs/output-that-was-lost.md)
@@ -510,6 +536,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A commit was refused over an attachment whose removal it had overtaken](bugs/overtaken-removals.md)
 - [Plain use left fragments in the tracker, and got their tenant banned (3-T26)](bugs/own-leftovers-banned-a-tenant.md)
 - [A partial backup was restored as an earlier state (K18)](bugs/partial-backup.md)
+- [Explicit paths were laid across links that were known to be dead](bugs/paths-across-a-link-that-was-known-dead.md)
 - [Why `paths` failed with 2,400 switches](bugs/paths-at-full-size.md)
 - [Eight silent edges, or one that declined its writes, stopped a tenant (C1)](bugs/pins-stopped-a-tenant.md)
 - [A neighbour's old answer placed a switch on a wrong cable](bugs/placed-by-an-old-answer.md)
@@ -525,6 +552,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A restarted agent closed a link that the fabric had moved](bugs/question-before-the-survey.md)
 - [A quiet link anywhere held up every old version with `towards` (K37)](bugs/quiet-link-held-all-versions.md)
 - [At its bound on disk space, a token could delete nothing (3-T17)](bugs/quota-refused-deletes.md)
+- [The raise passed over an isolated switch (OP5)](bugs/raise-passed-over-an-isolated-switch.md)
 - [A read was answered from disks that may be old](bugs/read-from-old-disks.md)
 - [A reboot beside a dead voter stops commits (K38)](bugs/reboot-beside-a-dead-voter.md)
 - [After a reboot, an endpoint without a `mac` got nothing of its open connections (3-N10)](bugs/reboot-forgot-learnt-macs.md)
@@ -533,6 +561,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [One deletion stopped controller after controller (3-L2)](bugs/record-over-the-limit.md)
 - [A switch that was off forwarded what a new guard denies (3-E7)](bugs/refill-before-the-guards.md)
 - [After a reboot, an evicted edge applied a refused commit (3-T104)](bugs/refill-named-openers-too-early.md)
+- [A refill of many switches stopped commits (FS1, ST2)](bugs/refill-starved-commits.md)
 - [A switch that rebooted during a restore was not refilled](bugs/refill-under-a-lowered-capacity.md)
 - [An invalid commit got a 503 in place of its refusal (U13)](bugs/refusal-behind-a-silent-switch.md)
 - [A refused first commit used up one of its token's tenants (3-T37)](bugs/refused-tenant-kept-its-place.md)
@@ -571,7 +600,9 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A restore flipped a tenant onto a switch that it had shut out (3-O6)](bugs/restore-flipped-onto-closed-links.md)
 - [A restore freed what a rollback needed](bugs/restore-freed-a-reservation.md)
 - [A restore named only five tenants of each switch, and lost their network files (A9)](bugs/restore-hid-tenants.md)
+- [A restore cut off a switch that only its backup had isolated (OP1)](bugs/restore-isolated-a-working-switch.md)
 - [A restore lifted a later guard in favour of one that had ended (3-O4)](bugs/restore-lifted-a-later-guard.md)
+- [A restore took a raised capacity back first (TO7)](bugs/restore-lowered-a-capacity.md)
 - [A restore lowered the format level, and opened closed links](bugs/restore-lowered-the-level.md)
 - [A restore elected nobody if every controller still had `--join`](bugs/restore-of-joiners.md)
 - [A restore that was refused had revoked tokens, and didn't say so](bugs/restore-refused-half-way.md)
@@ -581,6 +612,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [After a restore a guard ended early or late (3-T10)](bugs/restore-shifted-a-guards-end.md)
 - [`cluster upgrade --all --resume` left out an agent whose switch had restarted (3-T57)](bugs/resume-skipped-an-agent.md)
 - [A mute neighbour kept its link to a returned switch closed, and nobody knew (9-T8)](bugs/return-beside-a-mute-neighbour.md)
+- [A spine that returned from a planned reboot raised an alarm (TS3)](bugs/returning-spine-raised-an-alarm.md)
 - [A revoked certificate was let in at every start (A1)](bugs/revoked-certificate-at-a-start.md)
 - [A revoked controller took a switch over (K12)](bugs/revoked-controller-took-a-switch.md)
 - [A revoked controller that still ran could not be removed](bugs/revoked-member-unremovable.md)
@@ -612,6 +644,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Saved flows mixed versions after `ovs-ctl restart` (K7)](bugs/saved-flows.md)
 - [An agent that had missed a controller's revocation obeyed it (K12)](bugs/second-controller-vouches.md)
 - [A switch that paused twice was isolated](bugs/second-pause-isolated-a-switch.md)
+- [A second SLAAC subnet withdrew the first (NE4)](bugs/second-slaac-subnet.md)
 - [A host's second VLAN tag took its packets to another tenant (3-T1)](bugs/second-vlan-tag.md)
 - [Four of the check's seeds failed on 0.8.0](bugs/seeds-behind-windows.md)
 - [Five failing seeds were mistakes of the simulation](bugs/seeds-that-the-judge-got-wrong.md)
@@ -620,9 +653,11 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A version was collected while a silent switch held its packets (U1, K10)](bugs/silence-taken-for-good-news.md)
 - [An agent's restart let a version go while a link held its packets (3-R6)](bugs/silent-edge-excused-its-link.md)
 - [A dead agent and a handover erased every route over a working spine (3-F2, 3-J2, 3-F11)](bugs/silent-spine-lost-its-routes.md)
+- [A commit beside a silent switch got only 503s (FS4)](bugs/silent-switch-gave-only-503s.md)
 - [SLAAC was offered only for an endpoint's first address (3-X9)](bugs/slaac-only-for-the-first-address.md)
 - [Stale slices waited for each other's room for ever (K25)](bugs/slices-waited-for-room.md)
 - [A switch behind a slow control path was never refilled (S4)](bugs/slow-control-path.md)
+- [A controller that stayed slow got its whole share at each try (11-N33)](bugs/slow-controller-got-its-whole-share.md)
 - [Slow disks could elect nobody (3-L3)](bugs/slow-disks-elect-nobody.md)
 - [A controller never caught up over a slow link (3-L6)](bugs/slow-link-never-catches-up.md)
 - [A version was collected while a link, or one short pause after another, held its packets (K10)](bugs/slow-links.md)
@@ -640,6 +675,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A spare stopped the start after a loss of power (LG1, LG4, LG5)](bugs/spare-stopped-a-cold-start.md)
 - [A version made way for a commit that no longer waited (K10)](bugs/stale-appeal.md)
 - [The list of links lacked acknowledged edits (3-L8)](bugs/stale-links.md)
+- [One machine's old note could hide a spare's promotion (LG8)](bugs/stale-note-hid-a-promotion.md)
 - [After a stall of the ledger, an owner took no commit for four times as long (C3)](bugs/stall-shuts-the-window.md)
 - [A busy tenant kept a commit out of a table in which it fitted (T5)](bugs/starved-of-room.md)
 - [`status` did not find a tenant that exists](bugs/status-of-a-forgotten-request.md)
@@ -665,6 +701,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Collecting a switch's last tracked version dropped packets (3-R5)](bugs/tracker-fixtures-went-early.md)
 - [The user-space tracker loses some allowed datagrams in fragments (3-N7)](bugs/tracker-loses-fragments.md)
 - [Tracking that began cut the connections of open rules (4-T1)](bugs/tracking-cut-connections.md)
+- [A long problem ended a gRPC client's connection (TC4)](bugs/trailer-ended-a-connection.md)
 - [One token filled a whole table of attachments (AC3)](bugs/twins-passed-the-share.md)
 - [Another tenant took the room of a rollback's IPv6 twins (3-R8)](bugs/twins-took-the-way-back.md)
 - [Two failures that the check had by luck](bugs/two-races-in-the-check.md)
@@ -678,6 +715,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Going back to 0.3.0 after `adopt complete --undo` cut every tenant off (3-T46)](bugs/undo-stored-a-new-stage.md)
 - [A folder had no label for a second, and two time limits missed a suspend (K20)](bugs/unlabelled-and-suspended.md)
 - [A voter that missed a change of members refused the only candidate (L6, L7)](bugs/unlisted-candidate.md)
+- [Blank leaves that booted before their spine waited 30 s for their rules (TS1)](bugs/unplaced-leaves-waited-for-a-slot.md)
 - [A bridge's settings are kept like its flows](bugs/unsafe-bridges-are-repaired.md)
 - [A refused edit of the fabric named ports that nobody used](bugs/unused-ports-named.md)
 - [`cluster upgrade` went on past a new alarm (3-T38)](bugs/upgrade-missed-an-alarm.md)
@@ -692,6 +730,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A watch skipped new commits after lost ones were given up](bugs/watch-after-a-release.md)
 - [`watch -o json` printed no JSON for a wrong token](bugs/watch-error-not-json.md)
 - [A watch passed over commits and said that it had missed none (C5)](bugs/watch-skips.md)
+- [One large commit stalled a token's watchers and reads (LI7)](bugs/watchers-described-each-commit-anew.md)
 - [A hold for lost records left rollbacks without their way back](bugs/way-back-over-a-lost-link.md)
 - [Another tenant took a rollback's way back (U3, K6)](bugs/way-back-taken.md)
 - [The web page's difference hid rules with port ranges (3-A11)](bugs/web-difference-hides.md)
@@ -720,6 +759,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [The features and speed-ups of 0.3.0, checked from outside](runs/check-of-the-features-of-0.3.0.md)
 - [The baseline of `cloud`: release 0.6.0](runs/cloud-baseline.md)
 - [`cloud` at full size on 0.8.0: it failed, and is slower than on 0.6.0](runs/cloud-on-0.8.0.md)
+- [`cloud` with edits, once more (11-N36)](runs/cloud-with-edits.md)
 - [Early runs of the audit, the simulation, the fuzzers and the overload workloads](runs/early-runs.md)
 - [The failed runs, made again](runs/failed-runs-again.md)
 - [The first `peak` at full size](runs/first-full-size-peak.md)
@@ -744,19 +784,23 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [`release` at full size: 0.7.0 beside the first version](runs/release-on-0.7.0.md)
 - [`release` at a quarter of the size: 0.8.0 beside the first version](runs/release-on-0.8.0.md)
 - [`release` at a quarter of the size: 0.9.0 beside the first version](runs/release-on-0.9.0.md)
+- [The results of the releases up to 0.9.0](runs/results-up-to-0.9.0.md)
 - [The bugs' scripts, the packages and the demo, for 0.9.0](runs/scripts-for-0.9.0.md)
 - [The scripts that showed the bugs of 0.3.0, run again](runs/scripts-of-the-finds.md)
 - [A second look at 0.8.0](runs/second-look-at-0.8.0.md)
 - [A second look at the Neutron driver, and at four fixes](runs/second-look-at-neutron.md)
+- [A second reading of the ledger and the changed tests, for 0.11.0](runs/second-reading-for-0.11.0.md)
 - [A second reading of the changed tests, and of the arguments that no fix is possible](runs/second-reading-for-0.5.0.md)
 - [A second reading of the changed tests and the arguments, for 0.6.0](runs/second-reading-for-0.6.0.md)
 - [Testing 0.6.0 again](runs/second-tests-for-0.6.0.md)
 - [Fresh seeds and second readings for 0.9.0](runs/seeds-for-0.9.0.md)
+- [The speed of 0.11.0 at full size](runs/speed-of-0.11.0.md)
 - [The state of 0.10.0](runs/state-of-0.10.0.md)
 - [What release 0.7.0 leaves open](runs/state-of-0.7.0.md)
 - [What release 0.8.0 leaves open](runs/state-of-0.8.0.md)
 - [What release 0.9.0 leaves open](runs/state-of-0.9.0.md)
 - [New testers' finds for 0.10.0](runs/tests-for-0.10.0.md)
+- [Tests of 0.10.0's fixes, and of 0.11.0's changes for speed](runs/tests-for-0.11.0.md)
 - [The promises, checked while 0.8.0 grew](runs/tests-for-0.8.0.md)
 - [The tests of the agent's fixes for 0.6.0, without those fixes](runs/tests-without-their-fixes.md)
 - [The controllers' upgrade at 500 commits a second](runs/the-upgrade-at-500-a-second.md)
