@@ -1,1 +1,1 @@
-"""Runs the same changes, faults and packets on hitless and on OVN. See CONTRIBUTING.md."""
+"""Runs the same changes, faults and packets on hitless and on OVN. See journal/runs/against-ovn.md."""
