@@ -796,6 +796,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Fresh seeds and second readings for 0.9.0](runs/seeds-for-0.9.0.md)
 - [The speed of 0.11.0 at full size](runs/speed-of-0.11.0.md)
 - [The state of 0.10.0](runs/state-of-0.10.0.md)
+- [The state of 0.11.0](runs/state-of-0.11.0.md)
 - [What release 0.7.0 leaves open](runs/state-of-0.7.0.md)
 - [What release 0.8.0 leaves open](runs/state-of-0.8.0.md)
 - [What release 0.9.0 leaves open](runs/state-of-0.9.0.md)
