@@ -40,3 +40,13 @@ The check's 3,000 seeds found [a circle of waits](../bugs/lateness-became-a-refu
 - The agent's client with relays, huge messages and a full window. One huge slice beside 49 agents on one thread.
 - Reading ahead beside evictions from the cache. Shares on uneven machines, where a small fabric once showed a split of 20 and 40.
 - A restore beside partly closed links, and a failover in the middle of one.
+
+## The runs
+
+| run | build | verdict |
+|---|---|---|
+| `./check labs kernel audit neutron`, on a crowded machine | `d0a80055e` | 212 passed. `ReleaseIT` failed for a link in the manual, which we wrongly took for a file that was still to come |
+| `./check simulation`, and then the seeds after its first failure | `07676d764` | Every planted bug was caught. Seeds 1157, 1640, 1945 and 2155 failed, and their two causes are mended |
+| `./check`, in 40 minutes | `db99ea3ae` | 4,479 passed. `ReleaseIT` failed again: the link's text ran over two lines, so the package kept it |
+
+Only that line, the results and the journal changed after the last of these.
